@@ -591,3 +591,6 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-544: A loop over the records of two tables did not end](hang-544-records-lost-their-columns.md)
 - [hang-545: A job at its memory limit crashed](hang-545-crash-at-the-memory-limit.md)
 - [hang-546: A slice of a hot group ended the job](hang-546-slice-of-a-hot-group.md)
+- [hole-580: A new member of the log wrote erased keys to its disk](hole-580-erased-keys-in-a-new-members-log.md)
+- [hole-581: A later purge hid one that a node had missed](hole-581-a-later-purge-hid-a-missed-one.md)
+- [promise-582: A purge failed a save that was to replace its table](promise-582-a-purge-failed-a-replacing-save.md)

@@ -12,6 +12,7 @@ constexpr Duration kRecheck = 200ms;
 // A chunk that has not committed by then is given up, and its writer stores it again.
 constexpr Duration kPatienceForCommit = 3s;
 constexpr Duration kQueryTimeout = 5s;
+constexpr std::string_view kNewLog = "its commit log to be written anew";
 
 }  // namespace
 
@@ -22,6 +23,8 @@ Purger::Purger(Env& env, Neighbours neighbours) : env_(env), node_(neighbours) {
 std::string Purger::awaited(Epoch epoch, TableId table) const {
   const Epoch done = table ? node_.store.last_purge(table) : node_.store.last_purge();
   if (done >= std::min(epoch, node_.view.layout().last_purge())) {
+    // It may have become a member of the log since.
+    if (!node_.member.compact_through(compacted_)) return std::string(kNewLog);
     return node_.holder.has_late_chunk() ? "a write that has come late" : "";
   }
   const auto obstacle = obstacles_.find(table);
@@ -29,6 +32,9 @@ std::string Purger::awaited(Epoch epoch, TableId table) const {
 }
 
 Task<> Purger::purge_forever() {
+  // If it becomes a member of the log, it must not keep what it purged before it was restarted.
+  if (node_.store.last_purge() && std::ranges::count(node_.member.voters(), env_.address()) == 0)
+    node_.member.compact_through(node_.view.epoch());
   while (true) {
     const Epoch epoch = node_.view.layout().last_purge();
     if (node_.store.last_purge() >= epoch) {
@@ -62,8 +68,9 @@ Task<> Purger::purge(Epoch epoch) {
   const Epoch last_entry = node_.view.epoch();
   if (!node_.member.voters().empty())
     co_await within(kPatienceForCommit, node_.member.reach(last_entry));
-  co_await wait_for("its commit log to be written anew",
+  co_await wait_for(kNewLog,
                     [&]() -> Task<bool> { co_return node_.member.compact_through(last_entry); });
+  compacted_ = last_entry;
   co_await node_.member.remove_unused_files();
   co_await wait_for(
       "the ranges that it lacks to be copied or given up, as it keeps manifest-unread until then",

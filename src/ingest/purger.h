@@ -47,6 +47,7 @@ class Purger {
   std::string_view awaited_ = "its turn";
   bool awaits_trim_ = false;
   Obstacles obstacles_;
+  Epoch compacted_;  // The log's entries through it have left its file once.
   TaskGroup tasks_;
 };
 

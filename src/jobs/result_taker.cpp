@@ -177,8 +177,15 @@ Task<> ResultTaker::begin_load() {
   }
   if (!existing_ || save_as_->mode != SaveMode::kReplace) co_return;
   for (std::optional<Key> next = Key{}; next;) {
-    Page keys = co_await jobs_->read_page(
-        *existing_, {KeySet(KeyInterval{*next}), existing_->table.schema.key, kDeletesInPage});
+    Result<Page> page = co_await attempt(jobs_->read_page(
+        *existing_, {KeySet(KeyInterval{*next}), existing_->table.schema.key, kDeletesInPage}));
+    // As after a purge. A newer snapshot will do, since any write in between refuses the save.
+    if (!page && page.error().code() == ErrorCode::kSnapshotExpired) {
+      const Epoch expired = existing_->snapshot.epoch;
+      existing_->snapshot = co_await context_.store.snapshots().latest(deadline_);
+      if (existing_->snapshot.epoch > expired) continue;
+    }
+    Page keys = page.take();
     next = std::move(keys.resume);
     co_await stage_page(std::move(keys.records), WriteKind::kDelete);
   }

@@ -92,13 +92,17 @@ void EntryLog::truncate_after(Epoch epoch) {
   std::erase_if(memberships_, [&](const Membership& each) { return each.epoch > epoch; });
 }
 
-void EntryLog::compact(Epoch epoch, Bytes state) {
-  CW_CHECK(snapshot_.stamp.epoch < epoch);
-  while (base() < snapshot_.stamp.epoch) {
+void EntryLog::forget_through(Epoch epoch) {
+  while (base() < std::min(epoch, snapshot_.stamp.epoch)) {
     base_ = slots_.front().entry.stamp;
     base_offset_ = slots_.front().end_offset;
     slots_.pop_front();
   }
+}
+
+void EntryLog::compact(Epoch epoch, Bytes state) {
+  CW_CHECK(snapshot_.stamp.epoch < epoch);
+  forget_through(snapshot_.stamp.epoch);
   while (reigns_.size() > kReignsKept && reigns_[1].first <= base()) {
     reigns_.erase(reigns_.begin());
   }

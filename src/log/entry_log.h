@@ -39,6 +39,8 @@ class EntryLog {
   void truncate_after(Epoch epoch);
   // `state` is the state machine's at `epoch`, which is committed.
   void compact(Epoch epoch, Bytes state);
+  // Drops the entries through `epoch` that the snapshot has, so that no follower is sent them.
+  void forget_through(Epoch epoch);
 
  private:
   struct Slot {

@@ -62,16 +62,17 @@ class LogMember::Impl {
     work_.notify();
   }
 
-  // A state from before `epoch` would keep some of what those entries held.
+  // A state from before `epoch` would keep some of what those entries held. It stays in force, as a
+  // leader that has yet to purge may send them to a new member.
   bool compact_through(Epoch epoch) {
+    compact_through_ = std::max(compact_through_, epoch);
+    work_.notify();
     if (!raft_ || !raft_->log().last() || stored_snapshot_ >= epoch) return true;
     if (applied_.epoch < epoch) {
       if (!std::exchange(is_fetching_, true)) tasks_.spawn(fetch_snapshot(epoch));
       return false;
     }
-    compact_through_ = epoch;
     raft_->rewrite();
-    work_.notify();
     return false;
   }
 
@@ -393,6 +394,7 @@ class LogMember::Impl {
     raft_->set_landmark(landmark_.stamp(), landmark_.aged());
     applied_epoch_.advance(applied_.epoch);
     if (is_snapshot_due()) raft_->compact(applied_.epoch, machine_.save());
+    raft_->forget_through(compact_through_);
   }
 
   std::vector<Address> applied_voters() const {
@@ -401,7 +403,7 @@ class LogMember::Impl {
 
   bool is_snapshot_due() const {
     const Epoch since = raft_->log().snapshot().stamp.epoch;
-    return since < compact_through_ ||
+    return (since < compact_through_ && compact_through_ <= applied_.epoch) ||
            applied_.epoch.value - since.value >= settings_.snapshot_epochs ||
            raft_->log().bytes_between(since, applied_.epoch) >= settings_.snapshot_bytes;
   }

@@ -60,6 +60,7 @@ class Raft {
   // Throws kInternal if the leader's log lacks an entry that is committed here.
   void receive(const Address& from, Message message);
   void compact(Epoch applied, Bytes state);
+  void forget_through(Epoch epoch) { log_.forget_through(epoch); }
 
   // One write at a time. Store its mark after the sync and before `write_succeeded`.
   std::optional<std::pair<Write, Mark>> take_write();

@@ -18,14 +18,20 @@ MissedPurges::MissedPurges(Env& env, StoreNode& store, const ClusterSettings& se
 }
 
 bool MissedPurges::any() {
-  if (missed_ && store_.purge_awaits(missed_).empty()) missed_ = {};
+  if (missed_ && store_.purge_awaits(missed_).empty()) {
+    missed_ = {};
+    missed_of_.clear();
+  }
   return static_cast<bool>(missed_);
 }
 
 void MissedPurges::require_done(const TableInfo& table) {
-  const Epoch purge = table.last_purge.epoch;
+  Epoch purge = table.last_purge.epoch;
   if (!purge || store_.view().layout().nodes().size() == 1) return;
-  if (!may_have_been_away() && (purge > missed_ || !may_have_returned(table))) return;
+  if (!may_have_been_away()) {
+    if (!missed_of_.contains(table.id) || unfinished_.contains(table.id)) return;
+    purge = missed_of_.at(table.id);
+  }
   const std::string awaited = store_.purge_awaits(purge, table.id);
   if (awaited.empty()) return;
   throw Error(ErrorCode::kUnavailable,
@@ -36,40 +42,53 @@ void MissedPurges::require_done(const TableInfo& table) {
 
 Task<> MissedPurges::watch_forever() {
   co_await store_.ready();
-  missed_ = store_.view().layout().last_purge();
+  note_return();
   for (present_at_ = env_.now(); true; co_await env_.sleep(longest_pause_ / 2)) {
     any();
     const Time asked = env_.now();
     if (may_have_been_away()) {
       present_at_ = {};
-      unfinished_.clear();
       if (!co_await attempt(store_.client().refresh(asked + kRefreshTimeout))) continue;
-      missed_ = store_.view().layout().last_purge();
+      note_return();
     }
     present_at_ = asked;
   }
 }
 
+void MissedPurges::note_return() {
+  const Layout& layout = store_.view().layout();
+  ++returns_;
+  unfinished_.clear();
+  missed_ = layout.last_purge();
+  for (const auto& [id, table] : layout.tables()) {
+    if (table.last_purge.epoch) missed_of_[id] = table.last_purge.epoch;
+  }
+}
+
 // A purge returns only once a majority of the log's voters have done it, and one of those is up.
+// Until then every node waits, perhaps for a range that is down, and if all had restarted, none
+// would serve the table's other ranges. The layout has only a table's last purge, so this asks for
+// any that this node lacks.
 Task<> MissedPurges::ask_others_forever(AskAll ask_all) {
   while (true) {
     co_await env_.sleep(kBetweenInquiries);
-    std::vector<Inquiry> inquiries;
-    for (const auto& [id, table] : store_.view().layout().tables()) {
-      const Epoch purge = table.last_purge.epoch;
-      if (!purge || purge > missed_ || store_.purge_awaits(purge, id).empty()) continue;
-      inquiries.push_back({.topic = Topic::kPurge, .table = table.name, .epoch = purge});
+    std::map<TableId, Inquiry> inquiries;
+    for (const auto& [id, purge] : missed_of_) {
+      const TableInfo* table = store_.view().layout().table(id);
+      if (table == nullptr || store_.purge_awaits(purge, id).empty()) continue;
+      const Epoch first_lacking = std::min(purge, store_.replicas().last_purge(id).next());
+      inquiries[id] = {.topic = Topic::kPurge, .table = table->name, .epoch = first_lacking};
     }
-    const Time began = env_.now();
-    std::set<Epoch> unfinished;
-    for (const Inquiry& inquiry : inquiries) {
+    const uint64_t returns = returns_;
+    std::set<TableId> unfinished;
+    for (const auto& [id, inquiry] : inquiries) {
       const Findings findings = co_await ask_all(inquiry);
       if (findings.found.size() + findings.silent.size() >= store_.view().layout().nodes().size()) {
-        unfinished.insert(inquiry.epoch);
+        unfinished.insert(id);
       }
     }
     // Otherwise it may have been away since the answers.
-    if (env_.now() - began <= longest_pause_) unfinished_ = std::move(unfinished);
+    if (returns == returns_) unfinished_ = std::move(unfinished);
   }
 }
 
@@ -77,15 +96,6 @@ bool MissedPurges::may_have_been_away() const {
   const ClusterView& view = store_.view();
   return env_.now() - present_at_ > longest_pause_ || !view.knows_health() ||
          view.is_suspect(view.self());
-}
-
-// Otherwise every node still waits, perhaps for a range that is down. If all had restarted, none
-// would serve the table's other ranges.
-bool MissedPurges::may_have_returned(const TableInfo& table) const {
-  return store_.view().trim() >= table.last_purge.epoch &&
-         !unfinished_.contains(table.last_purge.epoch) &&
-         std::ranges::count(parked_before_purge(store_.view().layout()), table.id, &Range::table) ==
-             0;
 }
 
 }  // namespace chunkwise

@@ -22,14 +22,17 @@ class MissedPurges {
   Task<> watch_forever();
   Task<> ask_others_forever(AskAll ask_all);
   bool may_have_been_away() const;
-  bool may_have_returned(const TableInfo& table) const;
+  void note_return();
 
   Env& env_;
   StoreNode& store_;
-  Duration longest_pause_;      // That the others cannot have taken for an absence.
-  Time present_at_;             // It had heard of every purge that had returned by then.
-  Epoch missed_;                // The last purge from before its latest return, until that is done.
-  std::set<Epoch> unfinished_;  // Purges that no node that is up had done when it last asked.
+  Duration longest_pause_;  // That the others cannot have taken for an absence.
+  Time present_at_;         // It had heard of every purge that had returned by then.
+  Epoch missed_;            // The last purge from before its latest return, until that is done.
+  std::map<TableId, Epoch> missed_of_;  // The same for each table.
+  // Tables of which no node that is up had purged more than this one when it last asked.
+  std::set<TableId> unfinished_;
+  uint64_t returns_ = 0;
   TaskGroup tasks_;
 };
 

@@ -264,3 +264,60 @@ def test_a_dropped_tables_result_stays_unless_that_table_was_purged(start_cluste
         stop(cluster, 0)
         cluster.up()
     assert "person 5" in report(cluster, 0, job).get("value", [])
+
+
+def test_a_new_member_of_the_log_gets_no_erased_key(start_cluster):
+    cluster = start_cluster(4, **QUICK)
+    people = make_people(cluster)
+    people.write(rows(["zoe_gone"]))
+    people.delete(prefix="zoe_gone")
+    people.purge()
+    wait_until(lambda: is_done_by_all(cluster))
+    before = cluster.status()["log"]["voters"]
+    cluster.command("drain", before[-1])
+    wait_until(lambda: set(cluster.status()["log"]["voters"]) - set(before))
+    assert not files_with(cluster.folder, "zoe_gone")
+
+
+def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster):
+    cluster = start_cluster(load_timeout="24h", **QUICK)
+    people = make_people(cluster)
+    cluster.kill(2)
+    people.delete(prefix="mia_of_people")
+    assert cluster.nodes[2]["address"] in people.purge()
+    assert "error" not in ask(cluster, "POST", "people/stage?load=7&page=0", rows(["eve"]))
+    ask(cluster, "POST", "people/purge?wait=false")
+    cluster.command("up", "--timeout=6", check=False)
+
+    def count():
+        with contextlib.suppress(OSError):
+            return ask(cluster, "POST", "people/count", {}, node=2)
+
+    wait_until(lambda: "that it had missed, and waits for a load" in str(count()))
+    make_people(cluster, "other").purge()  # Time for it to ask the others.
+    assert "that it had missed" in str(count())
+    assert "error" not in ask(cluster, "POST", "people/commit?load=7&pages=1")
+    wait_until(lambda: "error" not in count())
+    assert not files_with(folder_of(cluster, 2), "mia_of_people")
+
+
+def test_a_purge_does_not_fail_a_save_that_replaces_its_table(start_cluster):
+    cluster = start_cluster(1, **QUICK)
+    db, people = cluster.connect(), make_people(cluster)
+    totals = db.create_table("totals", {"id": "int", "total": "int"}, "id")
+    totals.write([{"id": 1, "total": 1}])
+    with ThreadPoolExecutor() as pool:
+        options = dict(to="totals", mode="replace", columns=["id", "total"], key="id")
+        save = pool.submit(people.save, count_slowly, {}, **options)
+        wait_until(lambda: any(job["state"] != "queued" for job in db.jobs()))
+        people.write(rows(["eve"]))
+        totals.purge()
+        assert save.result() == 1
+    assert [dict(record) for record in totals.scan()] == [{"id": 2, "total": 9}]
+
+
+def count_slowly(records):
+    x = 0
+    for i in range(40_000_000):
+        x = (x * 3 + i) % 1_000_003
+    return {2: len(records) + (x < 0)}
