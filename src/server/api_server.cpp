@@ -216,7 +216,11 @@ Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
   if (route.is_on_table() && connection.body_size() > kSmallMessageBytes) {
     co_await call.find_table();
   }
-  call.request.body = co_await read_body(call);
+  if (Bytes body = co_await read_body(call); call.request.method != "GET") {
+    call.request.body = std::move(body);
+  } else {
+    call.client.hold(0);  // No such route reads it, and some wait for days.
+  }
   // The body may have come long after the head.
   co_await context_.access.identify(call.request.header("authorization"), call.deadline());
 }

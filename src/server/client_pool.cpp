@@ -10,6 +10,10 @@ namespace {
 
 // How long a client may take over one step of a transfer (api/http.h) while others wait.
 constexpr Duration kStall = 2s;
+// A request that the node works on may keep its memory for kStall, and a second more for each so
+// many bytes. One of a user who holds less than the waiting one would has several times as long.
+constexpr uint64_t kBytesPerSecondOfWork = 16 << 20;
+constexpr int kPatienceWithModestUsers = 5;
 // Time makes a client stalled, and others give memory back to the node's budget, without notice.
 constexpr Duration kRecheckInterval = 100ms;
 // A request up to this size passes a larger one that is waiting.
@@ -72,6 +76,7 @@ void ClientPool::Client::hold(uint64_t bytes) {
 }
 
 void ClientPool::Client::set_held(uint64_t bytes) {
+  if (held() == 0) held_since_ = pool_.env_.now();
   pool_.held_ += bytes - held();
   account_->second.bytes += bytes - held();
   memory_.resize(bytes);
@@ -92,21 +97,35 @@ ClientPool::ClientPool(Env& env, size_t places, uint64_t bytes)
   tasks_.spawn(serve_waiters());
 }
 
-// First go strangers, then connections that are idle or have stalled, and then those of a user who
-// has most of the places.
+// A new connection is a stranger until its head has come, so a user who has most of the places goes
+// before those that have only just connected, or been answered.
 bool ClientPool::make_place() {
   if (clients_.size() < places_) return true;
-  enum class Claim : uint8_t { kStranger, kIdle, kGreedy, kSound };
+  enum class Claim : uint8_t {
+    kStalledStranger,
+    kStalled,
+    kGreedyAndIdle,
+    kGreedy,
+    kStranger,
+    kIdle,
+    kOneOfACrowd,
+    kSound
+  };
   const Time now = env_.now();
   const auto claim_of = [&](const Client* client) {
     const auto& [user, account] = *client->account_;
     const std::optional<Time> since = client->connection_.awaited_since();
-    if (since && user.empty()) return std::pair(Claim::kStranger, *since);
-    if (since && (client->has_stalled(now) || !client->connection_.request_begun())) {
-      return std::pair(Claim::kIdle, *since);
-    }
+    const bool is_idle = since && !client->connection_.request_begun();
     const bool greedy = account.connections > places_ / 2 && user != kRootUser;
-    return std::pair(greedy ? Claim::kGreedy : Claim::kSound, now);
+    Claim claim = is_idle ? Claim::kIdle : Claim::kSound;
+    if (client->has_stalled(now)) {
+      claim = user.empty() ? Claim::kStalledStranger : Claim::kStalled;
+    } else if (user.empty() && (since || greedy)) {
+      claim = since ? Claim::kStranger : Claim::kOneOfACrowd;
+    } else if (greedy) {
+      claim = is_idle ? Claim::kGreedyAndIdle : Claim::kGreedy;
+    }
+    return std::pair(claim, since.value_or(now));
   };
   Client* weakest = *std::ranges::min_element(clients_, {}, claim_of);
   if (claim_of(weakest).first == Claim::kSound) return false;
@@ -153,18 +172,28 @@ void ClientPool::grant() {
 }
 
 // A client that moves just fast enough not to stall may not keep out another user for long either.
+// Nor may one whose request waits, as for a job.
 void ClientPool::evict_for(const Client& waiter) {
   const Time now = env_.now();
   const bool overdue = now - waiter.first_asked_ >= kStall;
   const uint64_t fair_share = waiter.account_->second.bytes + waiter.wanted_;
   std::vector<Client*> holders;
   for (Client* client : clients_) {
-    if (client->held() == 0 || !client->connection_.awaited_since()) continue;
+    if (client->held() == 0) continue;
     const bool greedy = client->account_->second.bytes > fair_share;
-    if (client->has_stalled(now) || (overdue && greedy)) holders.push_back(client);
+    if (client->connection_.awaited_since() && (client->has_stalled(now) || (overdue && greedy))) {
+      holders.push_back(client);
+    } else if (overdue && client->account_ != waiter.account_ &&
+               !client->connection_.awaited_since()) {
+      const Duration allowed =
+          kStall + std::chrono::seconds(client->held() / kBytesPerSecondOfWork);
+      if (now - client->held_since_ >= allowed * (greedy ? 1 : kPatienceWithModestUsers))
+        holders.push_back(client);
+    }
   }
-  std::ranges::sort(holders, {},
-                    [](const Client* client) { return client->connection_.awaited_since(); });
+  std::ranges::sort(holders, {}, [&](const Client* client) {
+    return std::pair(client->connection_.awaited_since().value_or(now), client->held_since_);
+  });
   for (Client* holder : holders) {
     if (fits(waiter.wanted_ - waiter.held())) break;
     CW_PROBE("server.evicted_for_memory");

@@ -1,7 +1,7 @@
 // The clients that are connected to a node, and what they share: places, and memory for requests'
 // bodies and for responses. A client may be as slow as its deadlines allow while there is enough of
-// both. When another is short, those that hold some and have stalled are disconnected. For the
-// node's thread only.
+// both. When another is short, those that hold some and have stalled, or have held it for long, are
+// disconnected. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -58,6 +58,7 @@ class ClientPool {
     MemoryBudget::Reservation memory_;
     uint64_t wanted_ = 0;  // In all, while it waits.
     Time first_asked_;     // By the current request.
+    Time held_since_;
     WaitList granted_;
     Signal eviction_;
   };
