@@ -113,10 +113,12 @@ void AuditFile::thin_out() {
     require_room(file_bytes_);
     AuditShares shares;
     // One that cannot be read stays as it is.
-    std::erase_if(files, [&](const posix::Path& path) {
-      const Visitor count = std::bind_front(&AuditShares::count, &shares);
-      return !capture([&] { read_lines(open_lines(path), path, count); }).ok();
-    });
+    for (const auto pass : {&AuditShares::weigh, &AuditShares::count}) {
+      std::erase_if(files, [&](const posix::Path& path) {
+        const Visitor visit = std::bind_front(pass, &shares);
+        return !capture([&] { read_lines(open_lines(path), path, visit); }).ok();
+      });
+    }
     shares.fit_into(room);
     for (const posix::Path& path : files) {
       read_lines(open_lines(path), path, std::bind_front(&AuditShares::date, &shares));

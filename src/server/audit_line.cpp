@@ -26,6 +26,11 @@ AuditLine parse(std::string_view text) {
     if (name == "status") line.status = value.get_uint64();
     if (name == "node") line.node = NodeId(value.get_uint64().value());
     if (name == "table" || name == "saved_to") line.tables.emplace(value.get_string().value());
+    if (name == "of_others") {
+      for (simdjson::ondemand::value table : value.get_array()) {
+        line.of_others.emplace(table.get_string().value());
+      }
+    }
     if (name != "tables") continue;
     for (simdjson::ondemand::field table : value.get_object()) {
       line.tables.emplace(table.value().get_string().value());

@@ -21,7 +21,8 @@ struct AuditLine {
   std::string user;
   std::string action;
   std::string source;
-  std::set<std::string> tables;  // That it read or wrote.
+  std::set<std::string> tables;     // That it read or wrote.
+  std::set<std::string> of_others;  // Those of them that another user had made.
   uint64_t status = 0;
   NodeId node;  // That served it. Releases up to 0.4 did not say.
 };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "server/access.h"
 #include "server/audit_file.h"
 #include "server/audit_line.h"
 #include "server/sha256.h"
@@ -147,7 +148,8 @@ class AuditLog::Files {
     known_sources_.clear();
   }
 
-  void append_job(const JobSummary& job, const JobRequest& request) {
+  void append_job(const JobSummary& job, const JobRequest& request,
+                  const std::set<std::string>& of_others) {
     const std::string digest =
         credentials_.sign("source", encode(request.sources)).substr(0, kDigestDigits);
     if (known_sources_.emplace(job.user, digest).second) {
@@ -181,6 +183,7 @@ class AuditLog::Files {
       if (table.sample) event["samples"][parameter] = describe(*table.sample);
     }
     if (request.save_as) event.update(describe(*request.save_as));
+    if (!of_others.empty()) event["of_others"] = of_others;
     append(std::move(event));
   }
 
@@ -258,11 +261,27 @@ AuditLog::AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem:
   });
 }
 
+std::set<std::string> AuditLog::of_others(const std::string& user,
+                                          const std::set<std::string>& tables) const {
+  const std::string creator = user == kRootUser ? "" : user;
+  std::set<std::string> found;
+  for (const auto& [id, table] : view_.layout().tables()) {
+    if (table.creator != creator && !table.draft && tables.contains(table.name))
+      found.insert(table.name);
+  }
+  return found;
+}
+
 void AuditLog::add_job(JobSummary job, std::shared_ptr<const JobRequest> request) {
   const std::string user = job.user;
-  queue(user, [job = std::move(job), request = std::move(request)](Files& files) {
-    files.append_job(job, *request);
-  });
+  std::set<std::string> tables{job.table};
+  for (const SecondTable& table : request->tables) {
+    tables.insert(table.name);
+  }
+  if (request->save_as) tables.insert(request->save_as->table);
+  queue(user,
+        [job = std::move(job), request = std::move(request), others = of_others(user, tables)](
+            Files& files) { files.append_job(job, *request, others); });
 }
 
 AuditLog::Request::Request(AuditLog& log)
@@ -276,6 +295,8 @@ void AuditLog::Request::note(const Json& event) {
   Json line = head_;
   line["step"] = ++steps_;
   line.update(event);
+  of_others_.merge(log_.of_others(event["user"], {event["table"].get<std::string>()}));
+  if (!of_others_.empty()) line["of_others"] = of_others_;
   log_.queue(event["user"], [line = std::move(line), is_outdated = is_outdated_](Files& files) {
     if (!*is_outdated) files.append(line);
   });

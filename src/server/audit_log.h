@@ -28,6 +28,7 @@ class AuditLog {
     AuditLog& log_;
     Json head_;
     uint64_t steps_ = 0;
+    std::set<std::string> of_others_;  // At any step, since it may drop them.
     std::shared_ptr<std::atomic<bool>> is_outdated_;
   };
 
@@ -61,6 +62,9 @@ class AuditLog {
     void add(const std::string& user, uint64_t amount);
   };
 
+  // Those of the tables that another user has made; see AuditShares.
+  std::set<std::string> of_others(const std::string& user,
+                                  const std::set<std::string>& tables) const;
   void queue(const std::string& user, Event event);
   Task<> take(CopyEvents copy);
   // Makes lines of the events that wait, for the disk and the other nodes.

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "cluster/layout_rules.h"
 #include "server/audit_line.h"
 
 namespace chunkwise {
@@ -13,26 +14,45 @@ namespace {
 constexpr size_t kMostTables = 1000;
 constexpr size_t kDayBytes = std::string_view("2026-01-31").size();
 
-// The user, the kind, the tables and the day.
-using Account = std::array<std::string, 4>;
-constexpr size_t kDepthOfTables = 2;
-constexpr size_t kDepthOfDays = 3;
-
-Account account_of(std::string_view text) {
-  const AuditLine line = AuditLine::read(text).value_or(AuditLine());
-  return {line.user, line.kind(),
-          fmt::to_string(fmt::join(line.tables, " ")).substr(0, 2 * kMaxNameBytes),
-          std::string(AuditLine::time_of(text).substr(0, kDayBytes))};
-}
+constexpr size_t kDepthOfOwners = 2;
+constexpr size_t kDepthOfTables = 3;
+constexpr size_t kDepthOfDays = 4;
 
 }  // namespace
+
+void AuditShares::weigh(std::string_view text) {
+  if (text.find(R"("of_others":)") == text.npos) return;
+  const AuditLine line = AuditLine::read(text).value_or(AuditLine());
+  auto& weights = weights_[{line.user, line.kind()}];
+  for (const std::string& table : line.of_others) {
+    if (weights.size() < kMaxTables || weights.contains(table)) weights[table] += text.size();
+  }
+}
+
+// A line on several of others' tables counts for the one with least, so that a flood on another
+// leaves it alone.
+AuditShares::Account AuditShares::account_of(std::string_view text) {
+  const AuditLine line = AuditLine::read(text).value_or(AuditLine());
+  const std::string day(AuditLine::time_of(text).substr(0, kDayBytes));
+  if (line.of_others.empty()) {
+    return {line.user, line.kind(), "",
+            fmt::to_string(fmt::join(line.tables, " ")).substr(0, 2 * kMaxNameBytes), day};
+  }
+  const auto& weights = weights_[{line.user, line.kind()}];
+  const auto weight = [&](const std::string& table) {
+    return weights.contains(table) ? weights.at(table) : 0;
+  };
+  return {line.user, line.kind(), "others", std::ranges::min(line.of_others, {}, weight), day};
+}
 
 // It adds `bytes` to each share on the way.
 AuditShares::Share& AuditShares::share_of(std::string_view line, uint64_t bytes) {
   Share* share = &all_;
   share->bytes += bytes;
-  for (size_t depth = 0; const std::string& name : account_of(line)) {
-    const bool is_crowded = depth++ == kDepthOfTables && share->parts.size() >= kMostTables;
+  const Account account = account_of(line);
+  const size_t most_tables = account[kDepthOfOwners].empty() ? kMostTables : kMaxTables;
+  for (size_t depth = 0; const std::string& name : account) {
+    const bool is_crowded = depth++ == kDepthOfTables && share->parts.size() >= most_tables;
     share = &share->parts[is_crowded && !share->parts.contains(name) ? "*" : name];
     share->bytes += bytes;
   }

@@ -1,8 +1,11 @@
 // Decides which lines leave an audit record that is full. The users who have most lose theirs, down
-// to one level. Within a user the same goes for kinds of event, and within a kind for tables. Only
-// then does age count. So a flood pushes out only its own like. Not thread-safe.
+// to one level. Within a user the same goes for kinds of event, within a kind for others' tables
+// and the rest, and within those for tables. Only then does age count. So a flood pushes out only
+// its own like. A user can make up any number of names, but none of another's table. Not
+// thread-safe.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -11,8 +14,9 @@ namespace chunkwise {
 
 class AuditShares {
  public:
-  // First count every line, then fit, then date every line, and then ask about each. They may come
-  // in any order, as copies do when they are mended.
+  // First weigh every line, then count every line, then fit, then date every line, and then ask
+  // about each. They may come in any order, as copies do when they are mended.
+  void weigh(std::string_view text);
   void count(std::string_view line) { share_of(line, line.size() + 1); }
   void fit_into(uint64_t room) { cut(all_, room, 0); }
   void date(std::string_view line);
@@ -29,9 +33,15 @@ class AuditShares {
     std::map<std::string, Share> parts;
   };
 
+  // The user, the kind, whose tables, the tables and the day.
+  using Account = std::array<std::string, 5>;
+
+  Account account_of(std::string_view text);
   Share& share_of(std::string_view line, uint64_t bytes);
   void cut(Share& share, uint64_t room, size_t depth);
 
+  // By user and kind, the bytes of the lines that name each of others' tables.
+  std::map<std::pair<std::string, std::string>, std::map<std::string, uint64_t>> weights_;
   Share all_;
   size_t accounts_in_excess_ = 0;
 };

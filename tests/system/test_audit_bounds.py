@@ -61,6 +61,37 @@ def test_a_flood_pushes_out_only_its_own_like(start_cluster):
     assert any("flood 79 " in record_of(node) for node in cluster.nodes)
 
 
+def test_a_flood_under_many_names_leaves_the_events_on_others_tables(start_cluster):
+    cluster = start_cluster(1, audit_bytes=512 << 10, node_memory_bytes="1G")
+    db, bob = cluster.connect(), new_user(cluster, "bob")
+    for name in "common", "secret", "forbidden":
+        db.create_table(name, {"id": "int"}, "id")
+        db.users.grant("bob", "read", name)
+    count = chunkwise.Source("def f(t, text, other=None): return len(t)", "f")
+    own = bob.create_table("own", {"id": "int"}, "id")
+    own.run(count, text="flood")
+    bob.table("common").run(count, text="flood", other=own)
+    bob.table("secret").run(count, text="read alone")
+    bob.table("common").run(count, text="read beside", other=bob.table("secret"))
+    for name in "forbidden", "unknown":
+        with pytest.raises(chunkwise.Error):
+            bob.drop_table(name)
+    cluster.command("down")
+    # As if he had done the same under 1,100 further names.
+    lines = record_of(cluster.nodes[0]).splitlines()
+    flood = "".join(f"{line}\n" for line in lines if re.search("flood|unknown", line))
+    flood = "".join(re.sub('"(unkn)?own"', f'"t{n}"', flood) for n in range(1100))
+    Path(cluster.nodes[0]["dir"], "audit/events.1.jsonl").write_text(flood)
+    cluster.up()
+    for _ in range(10):
+        cluster.connect().table("own").run(count, text="x" * 15_000)
+    cluster.command("down")
+    record = record_of(cluster.nodes[0])
+    assert len(record) <= 512 << 10
+    kept = "read alone", "read beside", "DELETE /v1/tables/forbidden"
+    assert [text for text in kept if text not in record] == []
+
+
 def test_a_full_record_loses_its_oldest_events_whatever_their_order_on_disk(start_cluster):
     cluster = start_cluster(1, audit_bytes=256 << 10, node_memory_bytes="1G")
     new_user(cluster, "ann").create_table("t", {"id": "int"}, "id")
