@@ -594,3 +594,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-580: A new member of the log wrote erased keys to its disk](hole-580-erased-keys-in-a-new-members-log.md)
 - [hole-581: A later purge hid one that a node had missed](hole-581-a-later-purge-hid-a-missed-one.md)
 - [promise-582: A purge failed a save that was to replace its table](promise-582-a-purge-failed-a-replacing-save.md)
+- [hang-550: A user's empty wide tables kept every node from starting](hang-550-empty-wide-tables.md)
+- [hole-552: A user's waiting requests kept all the memory for requests](hole-552-waiting-requests-kept-memory.md)
+- [hole-553: A user who filled the connections pushed out others' new ones](hole-553-greedy-user-evicted-new-connections.md)
+- [hole-554: A user could push their job on a chosen table out of the audit record](hole-554-audit-accounts-crowded.md)
+- [hole-555: A user's share of the disks was not checked through a node that lacked the table](hole-555-disk-share-through-another-node.md)

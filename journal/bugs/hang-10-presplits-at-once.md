@@ -24,3 +24,9 @@ A presplit is not stopped before its first step shows. That step replaces all th
 
 **Not exact.** Each presplit can pass the limit by a step or two, about 3 MiB of layout each, until it gives them back. It keeps them if its table is written to meanwhile, or its node dies.
 The 128 MiB to spare cover some tens of such steps at one instant. Only a refusal by the log would cover any number.
+
+## The log refuses them
+
+An independent tester (a model) sent 60 presplits at one moment, which took nodes of 512 MiB to between 1,394 and 1,902. So the first option replaced the last:
+each step goes inside [`WithinRoom`](hang-550-empty-wide-tables.md), and a presplit gives its ranges back when the log refuses one. The node and the log reckon the room with one function.
+Test: `Room.TheLogRefusesCutsThatTheirSendersThoughtWouldFit`.

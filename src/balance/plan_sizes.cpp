@@ -87,14 +87,6 @@ void plan_merge(Draft& draft, DraftTable& table, DraftRange& left, DraftRange& r
   if (draft.add(table, moving, std::move(action))) staying.busy = true;
 }
 
-bool has_room_for_splits(const Layout& layout) {
-  uint64_t cut_bytes = 0;
-  for (const auto& [id, table] : layout.tables()) {
-    cut_bytes += layout.cut_bytes_in(id);
-  }
-  return encoded_bytes_of_ranges(layout.ranges().size(), cut_bytes) < kLayoutBytesForSplits;
-}
-
 }  // namespace
 
 void plan_splits_and_merges(Draft& draft) {

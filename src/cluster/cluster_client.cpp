@@ -6,11 +6,8 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kMaxCuts = 100'000;
 // Every node applies a change in one turn, at about a microsecond for each range.
 constexpr size_t kCutsAtOnce = 8192;
-// Presplits on different nodes see one another only between steps, so each may pass their limit by
-// one.
 constexpr size_t kCutBytesAtOnce = 1 << 20;
 constexpr size_t kFirstRangesPerNode = 8;
 
@@ -42,6 +39,15 @@ Task<CommandResult> ClusterClient::submit(Command command, Time deadline) {
   co_return result;
 }
 
+Command ClusterClient::within_room(Command command) const {
+  const bool adds =
+      std::holds_alternative<CreateTable>(command) || std::holds_alternative<AddColumn>(command) ||
+      std::holds_alternative<PresplitTable>(command) ||
+      std::holds_alternative<SplitRange>(command) || std::holds_alternative<StagePage>(command);
+  if (!adds) return command;
+  return WithinRoom{env_.memory().limit(), encode_command(command)};
+}
+
 Task<Epoch> ClusterClient::refresh(Time deadline) {
   const Stamp stamp = co_await log_.read_index(deadline);
   co_await reach(stamp.epoch, deadline);
@@ -62,7 +68,8 @@ ChangeAttempt ClusterClient::new_attempt() const {
 Task<ChangeOutcome> ClusterClient::make_change(ClientChange change, std::optional<Command> command,
                                                Time deadline) {
   if (!change.attempt.id) change.attempt = new_attempt();
-  MakeChange make{std::move(change), command ? encode_command(*command) : Bytes()};
+  MakeChange make{std::move(change),
+                  command ? encode_command(within_room(std::move(*command))) : Bytes()};
   co_return (co_await submit(std::move(make), deadline)).outcome.value();
 }
 
@@ -112,7 +119,7 @@ Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Tim
   create.cuts = checked_cuts(std::move(cuts));
   create.holders = choose_holders(create.cuts.size() + 1);
   const TableInfo table{create.id, create.name, create.schema};
-  co_await change(std::move(create), deadline);
+  co_await change(within_room(std::move(create)), deadline);
   co_return table;
 }
 
@@ -127,15 +134,16 @@ Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time d
   const size_t spread = kFirstRangesPerNode * view_.layout().nodes().size();
   const size_t at_once = cuts_per_step(cuts);
   if (cuts.size() <= std::max(at_once, spread)) {
-    co_return co_await change(if_allowed(permit, plan_presplit(table, std::move(cuts))), deadline);
+    co_return co_await change(
+        if_allowed(permit, within_room(plan_presplit(table, std::move(cuts)))), deadline);
   }
   // Neighbours share their holders anyway, so a few cuts spread it, and the others follow in steps.
   std::vector<Key> first;
   for (size_t index = 1; index < spread; ++index) {
     first.push_back(cuts[index * cuts.size() / spread]);
   }
-  Epoch epoch =
-      co_await change(if_allowed(permit, plan_presplit(table, std::move(first))), deadline);
+  Epoch epoch = co_await change(
+      if_allowed(permit, within_room(plan_presplit(table, std::move(first)))), deadline);
   co_await reach(epoch, deadline);
   const TableInfo* info = view_.layout().table(table);
   if (info == nullptr || (info->first_write && info->first_write < epoch)) co_return epoch;
@@ -163,13 +171,13 @@ Task<> ClusterClient::split_at(TableId table, std::span<const Key> cuts, Time de
   }
   std::vector<Task<CommandResult>> commands;
   for (auto& [id, split] : splits) {
-    commands.push_back(submit(if_allowed(permit, std::move(split)), deadline));
+    commands.push_back(submit(if_allowed(permit, within_room(std::move(split))), deadline));
   }
   co_await when_all(std::move(commands));
 }
 
 Task<> ClusterClient::add_column(TableId table, Column column, Time deadline) {
-  co_await change(AddColumn{table, std::move(column)}, deadline);
+  co_await change(within_room(AddColumn{table, std::move(column)}), deadline);
 }
 
 Task<> ClusterClient::set_retention(TableId table, std::optional<RetentionRule> rule,

@@ -9,6 +9,8 @@
 
 namespace chunkwise {
 
+inline constexpr size_t kMaxCuts = 100'000;  // Of one presplit.
+
 class ClusterClient {
  public:
   ClusterClient(Env& env, LogClient& log, ClusterView& view) : env_(env), log_(log), view_(view) {}
@@ -16,6 +18,9 @@ class ClusterClient {
   // Throws the command's refusal (kStale when its condition failed, which a repeat of a command
   // that succeeded may also get), or what LogClient::propose throws.
   Task<CommandResult> submit(Command command, Time deadline);
+
+  // The command, but refused if it adds more to the log's state than nodes like this one can hold.
+  Command within_room(Command command) const;
 
   // Brings the view up to every epoch committed before the call. Throws kUnavailable.
   Task<Epoch> refresh(Time deadline);
@@ -48,6 +53,7 @@ class ClusterClient {
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
   // Thousands of cuts take several epochs, so a failure may leave only some of them made.
+  // Throws kLimitExceeded if the layout has no room for them.
   Task<Epoch> presplit(TableId table, std::vector<Key> cuts, Time deadline,
                        ClientChange permit = {});
   // The records that the table has read None in it.

@@ -531,6 +531,16 @@ struct EndAttempt {
   CW_FIELDS(attempt)
 };
 
+// Runs `command`, unless what it adds to the log's state would not fit a node with this much
+// memory, or its user's share of that; see layout_size.h and loads.h.
+struct WithinRoom {
+  static constexpr std::string_view kName = "WithinRoom";
+  uint64_t node_memory = 0;
+  Bytes command;
+
+  CW_FIELDS(node_memory, command)
+};
+
 using Command =
     std::variant<JoinNode, DrainNode, DedicateNodes, ChangeUsers, EditUser, RemoveNode, CreateTable,
                  PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
@@ -538,7 +548,7 @@ using Command =
                  RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
                  PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
                  FinishCheckedLoad, UnlessHeld, GiveUpRanges, SetMaintenance, AddStream,
-                 RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable>;
+                 RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable, WithinRoom>;
 
 // The command, but refused unless the permit's user, if any, still has its right and its token.
 Command if_allowed(const ClientChange& permit, Command command);

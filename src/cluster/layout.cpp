@@ -95,9 +95,17 @@ std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& ke
   return found;
 }
 
-uint64_t Layout::cut_bytes_in(TableId table) const {
-  const auto found = cut_bytes_.find(table);
-  return found == cut_bytes_.end() ? 0 : found->second;
+void TableSize::set_columns(std::span<const Column> all) {
+  columns = all.size();
+  name_bytes = 0;
+  for (const Column& column : all) {
+    name_bytes += column.name.size();
+  }
+}
+
+TableSize Layout::size_of(TableId table) const {
+  const TableSize* size = find_in(sizes_, table);
+  return size == nullptr ? TableSize() : *size;
 }
 
 size_t Layout::count_in(TableId table) const {
@@ -187,6 +195,7 @@ void Layout::apply(const LayoutChange& change) {
   }
   for (const TableInfo& table : change.tables) {
     tables_[table.id] = table;
+    sizes_[table.id].set_columns(table.schema.columns);
     last_purge_ = std::max(last_purge_, table.last_purge.epoch);
   }
   for (const auto& [table, purge] : change.dropped_purges) {
@@ -214,7 +223,7 @@ void Layout::apply(const LayoutChange& change) {
     std::erase_if(emptyings_, [&](const Emptying& emptying) { return emptying.table == id; });
     if (const auto dropped = tables_.extract(id)) keep_purge_of(dropped.mapped());
     starts_.erase(id);
-    cut_bytes_.erase(id);
+    sizes_.erase(id);
   }
   for (NodeId id : change.removed_nodes) {
     remove_node(id);
@@ -279,7 +288,9 @@ void Layout::add_range(const Range& range) {
     held.insert(held.end(), range.id);
   }
   if (range.parked_after) parked_.insert(range.id);
-  cut_bytes_[range.table] += range.keys.begin.bytes.size();
+  TableSize& size = sizes_[range.table];
+  ++size.ranges;
+  size.cut_bytes += range.keys.begin.bytes.size();
 }
 
 void Layout::remove_range(RangeId id) {
@@ -291,7 +302,9 @@ void Layout::remove_range(RangeId id) {
     held_.at(holder.node).erase(id);
   }
   parked_.erase(id);
-  cut_bytes_[range.table] -= range.keys.begin.bytes.size();
+  TableSize& size = sizes_[range.table];
+  --size.ranges;
+  size.cut_bytes -= range.keys.begin.bytes.size();
 }
 
 }  // namespace chunkwise

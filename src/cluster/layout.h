@@ -9,6 +9,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -206,6 +207,16 @@ struct LayoutChange {
   }
 };
 
+// What makes a table's part of the layout large; see layout_size.h.
+struct TableSize {
+  uint64_t ranges = 0;
+  uint64_t cut_bytes = 0;  // Of the keys at which they begin.
+  uint64_t columns = 0;
+  uint64_t name_bytes = 0;  // Of those.
+
+  void set_columns(std::span<const Column> all);
+};
+
 class Layout {
  public:
   // The epoch of the last change.
@@ -244,8 +255,7 @@ class Layout {
   // Those that overlap `keys`, in key order. None if there is no such table.
   std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
   size_t count_in(TableId table) const;
-  // Of the keys at which its ranges begin.
-  uint64_t cut_bytes_in(TableId table) const;
+  TableSize size_of(TableId table) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
   const absl::btree_set<RangeId>& ids_on(NodeId node) const;
   size_t count_on(NodeId node) const { return ids_on(node).size(); }
@@ -293,7 +303,7 @@ class Layout {
   std::map<Address, NodeId> addresses_;
   std::map<CellId, std::vector<NodeId>> cells_;
   std::map<TableId, absl::btree_map<Key, RangeId>> starts_;
-  std::map<TableId, uint64_t> cut_bytes_;
+  absl::btree_map<TableId, TableSize> sizes_;
   std::map<NodeId, absl::btree_set<RangeId>> held_;
   std::set<RangeId> parked_;
   std::set<NodeId> dedicated_;

@@ -1,19 +1,24 @@
-// A node that starts gets the whole layout in one message, so whatever adds ranges must stop before
-// it outgrows that. Plain functions.
+// Every node keeps the whole layout in memory, and gets it in one message when it starts, so
+// whatever adds ranges or columns must stop before it outgrows either. A user with a quota leaves
+// as much free as that user's tables take. Plain functions.
+//
+// The log's refusals depend on these figures, so to change one takes a new name for WithinRoom.
 #pragma once
 
-#include "cluster/layout.h"
+#include "cluster/commands.h"
 
 namespace chunkwise {
 
-// What is left above each is for changes that are under way.
-inline constexpr uint64_t kLayoutBytesForPresplits = kMaxMessageBytes / 2;
-inline constexpr uint64_t kLayoutBytesForSplits = kMaxMessageBytes / 8 * 7;
+// How many ranges the table may have in all, beside the other tables and `pending` ranges that are
+// not in the layout yet, if their keys are as long as those of `like`. At least 1.
+uint64_t room_for_ranges(const Layout& layout, uint64_t node_memory, TableId table, TableSize like,
+                         TableSize pending = {});
+TableSize size_of_cuts(std::span<const Key> cuts);
 
-// About what that many ranges take in it, if the keys at which they begin have `cut_bytes` in all.
-constexpr uint64_t encoded_bytes_of_ranges(uint64_t ranges, uint64_t cut_bytes) {
-  constexpr uint64_t kBytesBesideKeys = 112;
-  return ranges * kBytesBesideKeys + 2 * cut_bytes;
-}
+// Whether ranges that have grown may still split.
+bool has_room_for_splits(const Layout& layout);
+
+// Throws kLimitExceeded if the command would add ranges or columns for which there is no room.
+void require_room(const Layout& layout, uint64_t node_memory, const Command& command);
 
 }  // namespace chunkwise

@@ -14,6 +14,13 @@ Error abandoned_error() {
           "the load was abandoned or timed out, and wrote nothing; start it again"};
 }
 
+// What the log's leader needs for a page and a part, as measured. Refusals depend on these figures,
+// so to change one takes a new name for WithinRoom.
+constexpr uint64_t kMemoryOfPage = 128;
+uint64_t memory_of(const ChunkInfo& part) {
+  return 6 * part.described_bytes();
+}
+
 }  // namespace
 
 void Load::check_numbers() const {
@@ -39,7 +46,33 @@ void Loads::require_place(const std::string& user) const {
               open < kMaxOpenLoads ? own : open, open < kMaxOpenLoads ? " of yours" : "");
 }
 
-void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota) {
+void Loads::require_room(const std::string& user, uint64_t bytes, uint64_t node_memory) const {
+  const uint64_t own_weight = user.empty() ? 1 : 2;
+  uint64_t taken = own_weight * bytes;
+  for (const auto& [id, held] : memory_) {
+    taken += held * (loads_.at(id).user == user ? own_weight : 1);
+  }
+  if (taken <= node_memory / 2) return;
+  throw Error(ErrorCode::kLimitExceeded,
+              "the loads under way have as many parts as node_memory_bytes ({} MiB) has room "
+              "for{}, and this one has written nothing; send larger pages, sorted by key, or split "
+              "it into several loads",
+              node_memory >> 20, user.empty() ? "" : " in one user's share");
+}
+
+void Loads::count_memory() {
+  for (const auto& [id, load] : loads_) {
+    for (const auto& [number, parts] : load.pages) {
+      memory_[id] += kMemoryOfPage;
+      for (const CommittedChunk& part : parts) {
+        memory_[id] += memory_of(part.info);
+      }
+    }
+  }
+}
+
+void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota,
+                  std::optional<uint64_t> node_memory) {
   const std::string user = has_quota ? stage.user : "";
   if (!loads_.contains(stage.load)) require_place(user);
   Load& load =
@@ -57,6 +90,12 @@ void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota
   };
   if (late || std::ranges::any_of(stage.parts, is_forgotten))
     throw Error(ErrorCode::kStale, "the page took too long to store");
+  uint64_t bytes = kMemoryOfPage;
+  for (const ChunkInfo& part : stage.parts) {
+    bytes += memory_of(part);
+  }
+  if (node_memory) require_room(load.user, bytes, *node_memory);
+  memory_[stage.load] += bytes;
   std::vector<CommittedChunk>& parts = load.pages[stage.page];
   for (const ChunkInfo& part : stage.parts) {
     load.expiry = std::max(load.expiry, part.expiry);
@@ -101,6 +140,7 @@ void Loads::close(LoadId id, Load& load, Epoch epoch) {
   load.closed = true;
   load.touched = epoch;
   load.pages.clear();
+  memory_.erase(id);
   closed_.add(load.user, id, load.last_needed());
 }
 

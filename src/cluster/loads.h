@@ -31,8 +31,10 @@ class Loads {
  public:
   static constexpr size_t kMostClosed = 20'000;
 
-  // These throw their refusal. A `late` page counts only as a repeat.
-  void stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota);
+  // These throw their refusal. A `late` page counts only as a repeat. Staged pages get half of any
+  // `node_memory`, and a user with a quota leaves as much of that free as that user's pages take.
+  void stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota,
+             std::optional<uint64_t> node_memory);
   // Returns the parts in order; none if it had committed already.
   std::vector<ChunkInfo> commit(const CommitLoad& commit, Epoch epoch);
   // Null if it is not known. Throws kInvalidInput if `table` is given, and the load is for another.
@@ -45,6 +47,9 @@ class Loads {
   void forget(Epoch epoch);
   // Forgets those past kMostClosed. Parts that are as old as theirs are then too late.
   void forget_excess();
+
+  // Call it after decoding.
+  void count_memory();
 
   const std::map<LoadId, Load>& all() const { return loads_; }
   // The parts of the loads that are open.
@@ -67,10 +72,12 @@ class Loads {
 
  private:
   void require_place(const std::string& user) const;
+  void require_room(const std::string& user, uint64_t bytes, uint64_t node_memory) const;
   void close(LoadId id, Load& load, Epoch epoch);
 
   std::map<LoadId, Load> loads_;
   RecentIds<LoadId> closed_;
+  std::map<LoadId, uint64_t> memory_;  // Of each open one's pages.
 };
 
 }  // namespace chunkwise

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
+#include "cluster/layout_size.h"
 
 namespace chunkwise {
 namespace {
@@ -17,6 +18,13 @@ Epoch last_write_of(const TableInfo& table, const std::map<TableId, Epoch>& last
 // Of anything that gives the table other records.
 Epoch last_change_of(const TableInfo& table, const std::map<TableId, Epoch>& last_writes) {
   return std::max({last_write_of(table, last_writes), table.created, table.last_expiry()});
+}
+
+// The command that it wraps, if any.
+std::string_view inner_of(const Command& command) {
+  if (const auto* make = std::get_if<MakeChange>(&command)) return make->command;
+  if (const auto* bounded = std::get_if<WithinRoom>(&command)) return bounded->command;
+  return {};
 }
 
 }  // namespace
@@ -41,7 +49,7 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
   for (const Bytes& bytes : commands) {
     // Refusing one that this build cannot read would set this member apart from the others.
     const Command command = decode_command(bytes);
-    if (std::holds_alternative<MakeChange>(command)) check(bytes);
+    if (!inner_of(command).empty()) check(inner_of(command));
     CommandResult result{epoch()};
     try {
       std::visit([&](const auto& each) { run(each, result); }, command);
@@ -57,8 +65,7 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
 
 void ClusterState::check(std::string_view command) const {
   const Command decoded = decode_command(command);
-  const auto* make = std::get_if<MakeChange>(&decoded);
-  if (make != nullptr && !make->command.empty()) decode_command(make->command);
+  if (!inner_of(decoded).empty()) check(inner_of(decoded));
 }
 
 Bytes ClusterState::query(std::string_view question) const {
@@ -88,6 +95,7 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   holds_ = {};
   streams_ = {};
   decoder(whole, writes_);
+  writes_.loads.count_memory();
   if (format >= 3) decoder(holds_, streams_);
   shares_by_user_ = false;
   if (format >= 4) decoder(shares_by_user_);
@@ -154,6 +162,15 @@ void ClusterState::run(const MakeChange& make, CommandResult& result) {
   writes_.outcomes.remember(change.attempt, *result.outcome, epoch());
   if (change.setting) writes_.outcomes.note_set(change, scope, epoch());
   writes_.outcomes.forget_dropped_tables(layout_);
+}
+
+void ClusterState::run(const WithinRoom& bounded, CommandResult& result) {
+  const Command command = decode_command(bounded.command);
+  if (const auto* stage = std::get_if<StagePage>(&command)) {
+    return run(*stage, result, bounded.node_memory);
+  }
+  require_room(layout_, bounded.node_memory, command);
+  std::visit([&](const auto& each) { run(each, result); }, command);
 }
 
 void ClusterState::run(const EndAttempt& end, CommandResult& result) {
@@ -301,7 +318,8 @@ void ClusterState::run(const AdvanceStream& advance, CommandResult& /*result*/) 
   streams_.advance(advance);
 }
 
-void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
+void ClusterState::run(const StagePage& stage, CommandResult& /*result*/,
+                       std::optional<uint64_t> node_memory) {
   const auto load = writes_.loads.all().find(stage.load);
   const bool has_ended = load != writes_.loads.all().end() && load->second.closed;
   for (const ChunkInfo& part : stage.parts) {
@@ -316,7 +334,7 @@ void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
   }
   const bool late =
       std::ranges::any_of(stage.parts, [&](const ChunkInfo& part) { return is_too_late(part); });
-  writes_.loads.stage(stage, epoch(), late, layout_.users().has_quota(stage.user));
+  writes_.loads.stage(stage, epoch(), late, layout_.users().has_quota(stage.user), node_memory);
 }
 
 void ClusterState::run(const CommitLoad& commit, CommandResult& result) {

@@ -191,7 +191,7 @@ class ClusterState final : public StateMachine {
   void run(const AddStream& add, CommandResult& result);
   void run(const RemoveStream& remove, CommandResult& result);
   void run(const AdvanceStream& advance, CommandResult& result);
-  void run(const StagePage& stage, CommandResult& result);
+  void run(const StagePage& stage, CommandResult& result, std::optional<uint64_t> node_memory = {});
   void run(const CommitLoad& commit, CommandResult& result);
   void run(const CommitNextLoad& next, CommandResult& result);
   void run(const FinishLoad& finish, CommandResult& result);
@@ -199,6 +199,7 @@ class ClusterState final : public StateMachine {
   void run(const FinishCheckedLoad& finish, CommandResult& result);
   void run(const UnlessHeld& patient, CommandResult& result);
   void run(const MakeChange& make, CommandResult& result);
+  void run(const WithinRoom& bounded, CommandResult& result);
   void run(const EndAttempt& end, CommandResult& result);
   void run(const AbandonLoad& abandon, CommandResult& result);
   void run(const RehomeChunks& rehome, CommandResult& result);

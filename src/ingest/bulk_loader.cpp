@@ -20,7 +20,8 @@ constexpr uint64_t kMaxDescribedBytes = kMaxMessageBytes / 2;
 }  // namespace
 
 Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBatch records,
-                         Time deadline, WriteKind kind, std::string user, std::string token) {
+                         Time deadline, WriteKind kind, std::string user, std::string token,
+                         DiskShares& shares) {
   const ClientChange permit{
       .user = user, .table = table_id, .right = Right::kWrite, .token = std::move(token)};
   const TableInfo table = co_await client_.find_table(table_id, deadline);
@@ -42,14 +43,17 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
         return batches;
       },
       Haste::kJob);
+  for (const Page& batch : sorted) {
+    co_await shares.require(table.id, *batch, user);
+  }
   while (true) {
     StagePage command{.load = load, .table = table.id, .page = page, .user = user};
     for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
       command.parts.push_back(std::move(part.info));
       command.witnesses.push_back(std::move(part.witnesses));
     }
-    auto staged =
-        co_await attempt(client_.submit(if_allowed(permit, std::move(command)), deadline));
+    auto staged = co_await attempt(
+        client_.submit(if_allowed(permit, client_.within_room(std::move(command))), deadline));
     if (staged) co_return;
     const ErrorCode code = staged.error().code();
     if (code == ErrorCode::kOutcomeUnknown) {

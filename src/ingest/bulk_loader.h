@@ -4,6 +4,7 @@
 // has moved, fetches it like any other chunk. For the node's thread only.
 #pragma once
 
+#include "ingest/disk_share.h"
 #include "ingest/intake.h"
 #include "storage/replica_store.h"
 
@@ -23,7 +24,7 @@ class BulkLoader {
         settings_(settings) {}
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
-               WriteKind kind, std::string user, std::string token);
+               WriteKind kind, std::string user, std::string token, DiskShares& shares);
   Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
                      LoadFence fence, std::optional<PublishDraft> publish,
                      std::optional<CheckedEpochs> checked, std::vector<TableId> sources);

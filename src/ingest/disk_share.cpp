@@ -1,35 +1,105 @@
 #include "ingest/disk_share.h"
 
-namespace chunkwise {
+#include <ranges>
 
-Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& store, TableId table,
-                          std::string writer, bool only_deletes) {
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kAllowedBytes = 1 << 20;
+constexpr Duration kAllowedTime = 10s;
+// A holder that hangs must not hold up writes that the others can take.
+constexpr Duration kPatience = 300ms;
+
+}  // namespace
+
+struct DiskShares::CheckShare {
+  static constexpr std::string_view kMethod = "ingest.check_disk_share";
+  using Reply = Empty;
+
+  std::string creator;
+  bool only_deletes = false;
+
+  CW_FIELDS(creator, only_deletes)
+};
+
+DiskShares::DiskShares(Env& env, const ClusterView& view, const PeerHealth& health,
+                       const ReplicaStore& store)
+    : env_(env), view_(view), health_(health), store_(store), service_(env.rpc()) {
+  service_.serve<CheckShare>([this](CheckShare check) -> Task<Empty> {
+    co_await check_own_disk(std::move(check.creator), check.only_deletes);
+    co_return Empty{};
+  });
+}
+
+Task<> DiskShares::require(TableId table, const WriteBatch& batch, std::string writer) {
+  const Layout& layout = view_.layout();
   const TableInfo* info = layout.table(table);
   if (info == nullptr || !layout.users().has_quota(writer) ||
       !layout.users().has_quota(info->creator)) {
     co_return;
   }
-  const std::string creator = info->creator;
+  const auto rows = std::views::iota(size_t{0}, batch.size());
+  const CheckShare check{
+      info->creator, std::ranges::all_of(rows, [&](size_t row) { return batch.is_delete(row); })};
+  std::map<NodeId, uint64_t> rows_for;
+  for (size_t row = 0; row < batch.size();) {
+    const Range& range = layout.range_at(table, Key{Bytes(batch.key(row))});
+    const size_t end = range.keys.end ? batch.lower_bound(*range.keys.end) : batch.size();
+    for (const Holder& holder : range.holders) {
+      if (holder.node != view_.self()) rows_for[holder.node] += end - row;
+    }
+    row = end;
+  }
+  co_await check_own_disk(check.creator, check.only_deletes);
+  if (env_.now() - tidied_ > kAllowedTime) {
+    tidied_ = env_.now();
+    std::erase_if(allowances_, [&](const auto& entry) { return entry.second.until < tidied_; });
+  }
+  std::vector<Task<>> checks;
+  checks.reserve(rows_for.size());
+  for (const uint64_t bytes = batch.byte_size(); const auto& [node, count] : rows_for) {
+    checks.push_back(check_holder(node, bytes * count / batch.size(), check));
+  }
+  co_await when_all(std::move(checks));
+}
+
+Task<> DiskShares::check_holder(NodeId node, uint64_t bytes, CheckShare check) {
+  if (view_.layout().node(node) == nullptr || health_.state(node) >= PeerState::kSilent) co_return;
+  const std::tuple key(node, check.creator, check.only_deletes);
+  if (Allowance& left = allowances_[key]; bytes < left.bytes && env_.now() < left.until) {
+    left.bytes -= bytes;
+    co_return;
+  }
+  Result<Empty> answer =
+      co_await attempt(env_.rpc().call(view_.address_of(node), std::move(check), kPatience));
+  if (!answer && answer.error().code() == ErrorCode::kLimitExceeded) {
+    allowances_.erase(key);
+    answer.take();
+  }
+  allowances_[key] = {kAllowedBytes, env_.now() + kAllowedTime};
+}
+
+Task<> DiskShares::check_own_disk(std::string creator, bool only_deletes) {
   const auto is_theirs = [&](TableId id) {
-    const TableInfo* other = layout.table(id);
+    const TableInfo* other = view_.layout().table(id);
     return other != nullptr && other->creator == creator;
   };
   uint64_t taken = 0;
   uint64_t largest = 0;
-  for (const ReplicaPtr& replica : store.replicas()) {
+  for (const ReplicaPtr& replica : store_.replicas()) {
     if (!is_theirs(replica->label().table)) continue;
     taken += replica->bytes();
     largest = std::max(largest, replica->bytes());
   }
-  for (const auto& [id, part] : store.staged()) {
+  for (const auto& [id, part] : store_.staged()) {
     if (is_theirs(part->label().table)) taken += part->image()->size();
   }
   // A disk that hangs must not hold up writes that other nodes can store.
-  auto space = co_await within(100ms, attempt(env.disk().space()));
+  auto space = co_await within(100ms, attempt(env_.disk().space()));
   if (!space || !*space || (*space)->total_bytes == 0) co_return;
   const auto [free, total, kept] = **space;
   // On a small disk, a flush and a merge would take the rest. Writes stop a little before deletes.
-  const uint64_t needed = kept + store.memory_bytes() + largest + (only_deletes ? 0 : total / 16);
+  const uint64_t needed = kept + store_.memory_bytes() + largest + (only_deletes ? 0 : total / 16);
   if (taken <= free * (only_deletes ? 3 : 1) && (needed <= free || taken < total / 4)) co_return;
   // Otherwise something else has filled this disk, and another node may take the write.
   const bool is_their_doing = taken >= (total - free) / 3;
@@ -37,7 +107,7 @@ Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& st
       is_their_doing ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable,
       "the tables that {} has made take {} MiB on {}, which leaves too little of its disk free; "
       "{}drop a table, add nodes, or have an administrator make the table",
-      creator, taken >> 20, env.address(), only_deletes ? "" : "delete records, ");
+      creator, taken >> 20, env_.address(), only_deletes ? "" : "delete records, ");
 }
 
 }  // namespace chunkwise

@@ -1,16 +1,42 @@
-// Keeps a user who is no administrator from filling every disk with tables of their own. Each node
-// judges by its own disk, since tables that large are spread over all. For the node's thread only.
+// Keeps a user who is no administrator from filling disks with tables of their own. Each node
+// judges its own disk, and the one that takes a write also asks those that hold its keys. For the
+// node's thread only.
 #pragma once
 
-#include "cluster/layout.h"
+#include "cluster/peer_health.h"
 #include "storage/replica_store.h"
 
 namespace chunkwise {
 
-// Throws kLimitExceeded if such a user made `table`, and their tables take more of this disk than
-// is free or leave no room for merges, or kUnavailable if that is under a third of what is used. An
-// administrator may always write, and deletes go on for longer, though they too take room at first.
-Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& store, TableId table,
-                          std::string writer, bool only_deletes);
+class DiskShares {
+ public:
+  DiskShares(Env& env, const ClusterView& view, const PeerHealth& health,
+             const ReplicaStore& store);
+
+  // Throws kLimitExceeded if such a user made `table`, and their tables take more of one of those
+  // disks than is free or leave no room for merges. If that is under a third of what is used, only
+  // this node's disk counts, with kUnavailable. An administrator may always write, and deletes go
+  // on for longer, though they too take room at first.
+  Task<> require(TableId table, const WriteBatch& batch, std::string writer);
+
+ private:
+  struct CheckShare;
+  // What a holder may still be sent of one user's tables before it is asked again.
+  struct Allowance {
+    uint64_t bytes = 0;
+    Time until;
+  };
+
+  Task<> check_own_disk(std::string creator, bool only_deletes);
+  Task<> check_holder(NodeId node, uint64_t bytes, CheckShare check);
+
+  Env& env_;
+  const ClusterView& view_;
+  const PeerHealth& health_;
+  const ReplicaStore& store_;
+  std::map<std::tuple<NodeId, std::string, bool>, Allowance> allowances_;
+  Time tidied_;
+  Service service_;
+};
 
 }  // namespace chunkwise

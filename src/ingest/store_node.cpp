@@ -56,6 +56,7 @@ struct StoreNode::Parts {
                   node.settings.cluster),
           purger(node.env,
                  {node.view, node.log, node.member, *node.store, host, *node.files, holder}),
+          shares(node.env, node.view, node.health, *node.store),
           state(node.state) {
       state.on_stray_chunk([this](Epoch expiry) { holder.note_if_late(expiry); });
     }
@@ -70,6 +71,7 @@ struct StoreNode::Parts {
     Subscriber subscriber;
     Trimmer trimmer;
     Purger purger;
+    DiskShares shares;
     ClusterState& state;
   };
 
@@ -259,10 +261,7 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
   }
   co_await parts_->wait_until_joined(deadline);
   if (request.batch.empty()) co_return (co_await parts_->log.read_index(deadline)).epoch;
-  const auto rows = std::views::iota(size_t{0}, request.batch.size());
-  co_await require_disk_share(
-      parts_->env, view().layout(), replicas(), request.table, request.user,
-      std::ranges::all_of(rows, [&](size_t row) { return request.batch.is_delete(row); }));
+  co_await parts_->joined->shares.require(request.table, request.batch, request.user);
   auto batch = std::make_shared<const WriteBatch>(std::move(request.batch));
   BatchInfo info{request.table, request.id, std::move(request.user), std::move(request.token),
                  std::move(request.advance)};
@@ -273,10 +272,8 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
                              Time deadline, WriteKind kind, std::string user, std::string token) {
   co_await parts_->wait_until_joined(deadline);
-  co_await require_disk_share(parts_->env, view().layout(), replicas(), table, user,
-                              kind == WriteKind::kDelete);
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline, kind,
-                                std::move(user), std::move(token));
+                                std::move(user), std::move(token), parts_->joined->shares);
 }
 
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change,

@@ -111,6 +111,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
            RemoveTag{"q4", Epoch{5}},
            AgeTag{"q4", Epoch{5}, 6},
            PurgeTable{kTable, Epoch{5}},
+           WithinRoom{7, "DropTable"},
            SetMaintenance{{NodeId{1}}, Maintenance{5000, 60}, Maintenance{4000, 30}},
            MakeChange{{attempt, "ann", kTable, Right::kWrite, 9}, "DropTable"}}) {
     names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));

@@ -54,6 +54,85 @@ class Shares : public testing::Test {
   ClusterState state;
 };
 
+class Room : public Shares {
+ protected:
+  // How many of the commands for 0, 1, ... a node of 16 MiB has room for.
+  uint64_t fill(const std::function<Command(uint64_t)>& command) {
+    for (uint64_t count = 0; count < 1000; ++count) {
+      const CommandResult result = run(WithinRoom{16 << 20, encode_command(command(count))});
+      if (!result.refusal) continue;
+      EXPECT_EQ(result.refusal, ErrorCode::kLimitExceeded) << result.reason;
+      return count;
+    }
+    ADD_FAILURE() << "nothing was refused";
+    return 0;
+  }
+  static Key long_key(uint64_t number) { return {fmt::format("{:04000}", number)}; }
+  static Column long_column(uint64_t number) {
+    return {fmt::format("c{:0127}", number), ColumnType::kInt, true};
+  }
+};
+
+TEST_F(Room, ColumnsCountWhetherATableIsMadeWithThemOrGivenThem) {
+  Schema schema = Schema::make({{"key"}}, {"key"});
+  while (schema.columns.size() < 500) {
+    schema.columns.push_back(long_column(schema.columns.size()));
+  }
+  const auto tables_of = [&](const std::string& user) {
+    return fill([&](uint64_t /*number*/) {
+      return CreateTable{.id = {100 + now().value},
+                         .name = fmt::format("w{}", now()),
+                         .schema = schema,
+                         .creator = user};
+    });
+  };
+  EXPECT_EQ(tables_of("bob"), 7U);
+  EXPECT_LT(fill([&](uint64_t number) { return AddColumn{kBobs, long_column(number)}; }), 500U);
+  restart();
+  EXPECT_EQ(tables_of("bob"), 0U);
+  EXPECT_EQ(tables_of("ann"), 3U);
+  EXPECT_EQ(tables_of(""), 4U);
+}
+
+TEST_F(Room, TheLogRefusesCutsThatTheirSendersThoughtWouldFit) {
+  PresplitTable presplit;
+  while (presplit.cuts.size() < 50) {
+    presplit.cuts.push_back(long_key(presplit.cuts.size()));
+  }
+  const auto cut_another = [&](uint64_t number) {
+    create(presplit.table = {100 + number}, "");
+    return presplit;
+  };
+  EXPECT_EQ(fill(cut_another), 3U);
+  const auto split = [&](uint64_t number) {
+    const Range& range = state.layout().range_at(presplit.table, long_key(number));
+    return SplitRange{range.id, range.version, {long_key(number)}};
+  };
+  EXPECT_LT(fill(split), 50U);
+  const CreateTable create{TableId{99}, "plain", Schema::make({{"key"}}, {"key"})};
+  EXPECT_FALSE(run(WithinRoom{16 << 20, encode_command(create)}).refusal);
+}
+
+TEST_F(Room, AUsersOpenLoadsShareHalfOfTheRoomForPages) {
+  const auto pages_of = [&](const std::string& user, LoadId load) {
+    return fill([&](uint64_t page) {
+      const ChunkInfo part{.id = {now().value},
+                           .expiry = kLastEpoch,
+                           .bounds = {{kBobs, {long_key(0), long_key(1)}}}};
+      return StagePage{load, kBobs, page, {part}, {{}}, user};
+    });
+  };
+  const uint64_t share = pages_of("bob", LoadId{1});
+  EXPECT_EQ(share, 85U);
+  restart();
+  EXPECT_EQ(pages_of("bob", LoadId{1}), share);  // Repeats.
+  EXPECT_EQ(pages_of("bob", LoadId{2}), 0U);
+  EXPECT_EQ(pages_of("ann", LoadId{3}), 43U);
+  run(AbandonLoad{LoadId{3}});
+  EXPECT_FALSE(run(FinishLoad{{LoadId{1}, share}}).refusal);
+  EXPECT_EQ(pages_of("bob", LoadId{2}), share);
+}
+
 TEST_F(Shares, RefusalsPushOutOnlyTheirUsersOutcomes) {
   const ChangeAttempt made = attempt("ann");
   const Epoch epoch = run(MakeChange{{made}}).epoch;

@@ -1,10 +1,17 @@
 """A user who has been granted nothing cannot use up what others need."""
 
+import base64
+import contextlib
+import os
 import re
+import select
+import shutil
 
 import pytest
+from ledgers import FIXED_RANGES
 from local_cluster import wait_until
 from test_audit_bounds import ENDLESS, new_user
+from test_full_disks import on_small_disks
 from test_http import Api
 
 import chunkwise
@@ -21,6 +28,97 @@ def test_a_users_presplits_leave_half_of_the_room_for_ranges(start_cluster):
         return int(re.search(r"room for (\d+) ranges", refusal[2])[1])
 
     assert room("bobs") == pytest.approx(room("ours") / 2, abs=2)
+
+
+def test_a_users_wide_tables_leave_room_for_others(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M")
+    ann, bob = new_user(cluster, "ann"), new_user(cluster, "bob")
+    columns = {"id": "int"} | {f"c{n}".ljust(128, "x"): "int?" for n in range(1000)}
+    with pytest.raises(chunkwise.LimitExceeded, match="node_memory_bytes .* more columns .* bob"):
+        for number in range(80):
+            bob.create_table(f"t{number}", columns, "id")
+    bob.create_table("t0", columns, "id", exist_ok=True).write([{"id": 1}])
+    ann.create_table("anns", columns, "id")
+    for number in 1, 2:
+        bob.drop_table(f"t{number}")
+    bob.create_table("again", columns, "id")
+
+
+def endless_job_of_bob(cluster):
+    token = cluster.connect().users.add("bob")
+    own = chunkwise.connect(cluster.folder, token=token).create_table("own", {"id": "int"}, "id")
+    own.write([{"id": 1}])
+    job = own.submit(ENDLESS)
+    own.write([{"id": 2}])  # So that a purge waits for the job.
+    return job, f"HTTP/1.1\r\nAuthorization: Bearer {token}\r\n"
+
+
+@pytest.mark.parametrize(
+    "target, count",
+    [("GET /v1/jobs/{}/result", 4)] + [("POST /v1/tables/own/purge", count) for count in (1, 16)],
+)
+def test_requests_that_wait_give_up_their_memory(start_cluster, target, count):
+    cluster = start_cluster(1, node_memory_bytes="1G", request_memory_bytes=count * 500_000)
+    table = cluster.connect().create_table("t", {"id": "int", "s": "bytes"}, "id")
+    job, head = endless_job_of_bob(cluster)
+    request = f"{target.format(job.id)}?timeout=600 {head}Content-Length: 500000\r\n\r\n"
+    with contextlib.ExitStack() as sockets:
+        for _ in range(count):
+            waiting = sockets.enter_context(Api(cluster).open_socket())
+            waiting.sendall((request + "{}".ljust(500_000)).encode())
+        if "purge" in target:
+            wait_until(lambda: cluster.metrics(0)["client_memory_bytes"] == count * 500_000)
+        # One such request holds less than this write needs, and 16 hold more.
+        assert table.write([{"id": 1, "s": os.urandom(600_000)}], timeout=60).records == 1
+    job.cancel()
+
+
+def test_a_user_with_most_connections_pushes_out_no_new_one(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="1G", max_client_connections=16)
+    job, head = endless_job_of_bob(cluster)
+    with contextlib.ExitStack() as sockets:
+
+        def wait_for_the_job(times):
+            for _ in range(times):
+                waiting = sockets.enter_context(Api(cluster).open_socket())
+                waiting.sendall(f"GET /v1/jobs/{job.id}/result {head}\r\n".encode())
+                select.select([waiting], [], [], 60)
+
+        def is_answered():
+            """On a busy machine an attempt may take so long that it counts as stalled."""
+            new = sockets.enter_context(Api(cluster).open_socket())
+            new.sendall(b"GET /v1/tables HTTP/1.1\r\n")
+            wait_for_the_job(3)
+            with contextlib.suppress(OSError):
+                new.sendall(f"Authorization: Bearer {cluster.token}\r\n\r\n".encode())
+                return new.recv(12) == b"HTTP/1.1 200"
+
+        wait_for_the_job(20)
+        wait_until(is_answered, 30)
+    job.cancel()
+
+
+@pytest.mark.parametrize("action", ["stage?load=1&page={}&timeout=20", "write?timeout=20"])
+def test_a_users_share_of_a_disk_holds_through_a_node_that_lacks_the_table(
+    start_cluster, tmp_path, action
+):
+    cluster = start_cluster(4, node_memory_bytes="1G", **FIXED_RANGES)
+    with on_small_disks(cluster, tmp_path, "64m"):
+        token = cluster.connect().users.add("bob")
+        with chunkwise.connect(cluster.folder, token=token) as bob:
+            bob.create_table("own", {"id": "int", "s": "bytes"}, "id")
+        (lacking,) = [node["address"] for node in cluster.status()["nodes"] if not node["ranges"]]
+        stranger = [node["address"] for node in cluster.nodes].index(lacking)
+        page = [{"id": 1, "s": base64.b64encode(os.urandom(2 << 20)).decode()}]
+
+        def send(node, target):
+            target = f"/v1/tables/own/{target}"
+            return Api(cluster, node).send("POST", target, page, authorization=f"Bearer {token}")[1]
+
+        staged = (send(stranger - 1, f"stage?load=1&page={number}") for number in range(30))
+        assert any(b"the tables that bob has made" in answer for answer in staged)
+        assert b"the tables that bob has made" in send(stranger, action.format(30))
+        assert all(shutil.disk_usage(node["dir"]).free > 16 << 20 for node in cluster.nodes)
 
 
 def test_a_strangers_tag_stops_no_purge_and_keeps_his_own_table(start_cluster):

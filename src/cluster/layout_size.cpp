@@ -1,0 +1,160 @@
+#include "cluster/layout_size.h"
+
+namespace chunkwise {
+namespace {
+
+// Of the message. Ranges stop first, so that a table can still be made.
+constexpr uint64_t kBytesForPresplits = kMaxMessageBytes / 2;
+constexpr uint64_t kBytesForSplits = kMaxMessageBytes / 8 * 7;
+constexpr uint64_t kBytesForColumns = kMaxMessageBytes / 16 * 15;
+// Likewise of a node's memory.
+constexpr uint64_t kTenthsForRanges = 7;
+constexpr uint64_t kTenthsForColumns = 8;
+
+struct Cost {
+  uint64_t memory = 0;
+  uint64_t encoded = 0;
+
+  void add(Cost more, uint64_t times = 1) {
+    memory += times * more.memory;
+    encoded += times * more.encoded;
+  }
+};
+
+// Memory is as measured on the log's leader, which keeps the most.
+Cost cost_of_ranges(const Layout& layout, TableSize size) {
+  constexpr uint64_t kBytesPerRange = 2048;
+  constexpr uint64_t kBytesPerReplica = 1536;
+  constexpr uint64_t kShortKeyBytes = 16;  // Those figures include so much.
+  constexpr uint64_t kCopiesOfKey = 16;
+  constexpr uint64_t kEncodedBesideKeys = 112;
+  const uint64_t nodes = std::max<size_t>(1, layout.nodes().size());
+  const uint64_t long_bytes =
+      size.cut_bytes - std::min(size.cut_bytes, size.ranges * kShortKeyBytes);
+  return {size.ranges * (kBytesPerRange + kBytesPerReplica * layout.copies() / nodes) +
+              kCopiesOfKey * long_bytes,
+          size.ranges * kEncodedBesideKeys + 2 * size.cut_bytes};
+}
+
+Cost cost_of_columns(TableSize size) {
+  constexpr uint64_t kBytesPerColumn = 320;
+  constexpr uint64_t kCopiesOfName = 12;
+  constexpr uint64_t kEncodedBesideName = 6;
+  return {size.columns * kBytesPerColumn + kCopiesOfName * size.name_bytes,
+          size.columns * kEncodedBesideName + size.name_bytes};
+}
+
+// What counts against the tables of one creator.
+struct Taken {
+  Taken(const Layout& layout, const std::string& creator, TableId without_ranges_of = {})
+      : own_weight(layout.users().has_quota(creator) ? 2 : 1) {
+    for (const auto& [id, table] : layout.tables()) {
+      const uint64_t weight = own_weight > 1 && table.creator == creator ? own_weight : 1;
+      const TableSize size = layout.size_of(id);
+      columns.add(cost_of_columns(size), weight);
+      if (id != without_ranges_of) ranges.add(cost_of_ranges(layout, size), weight);
+    }
+  }
+
+  uint64_t own_weight;
+  Cost ranges;
+  Cost columns;
+};
+
+struct RoomCheck {
+  const Layout& layout;
+  uint64_t node_memory;
+
+  // A command that is going to do nothing, or to be refused for another reason, passes.
+  void operator()(const auto& /*adds_nothing*/) const {}
+
+  void operator()(const CreateTable& create) const {
+    if (layout.table(create.id) != nullptr) return;
+    if (!create.draft && layout.table_named(create.name) != nullptr) return;
+    require_columns(create.creator, create.schema.columns);
+  }
+
+  void operator()(const AddColumn& add) const {
+    const TableInfo* table = layout.table(add.table);
+    if (table == nullptr || table->schema.find(add.column.name)) return;
+    require_columns(table->creator, {&add.column, 1});
+  }
+
+  void operator()(const PresplitTable& presplit) const {
+    const TableInfo* table = layout.table(presplit.table);
+    if (table == nullptr || table->first_write) return;
+    require_cuts(table->id, size_of_cuts(presplit.cuts));
+  }
+
+  void operator()(const SplitRange& split) const {
+    const TableId table = layout.require_range(split.range, split.version).table;
+    TableSize cuts = size_of_cuts(split.cuts);
+    cuts.ranges += layout.size_of(table).ranges - 1;
+    cuts.cut_bytes += layout.size_of(table).cut_bytes;
+    require_cuts(table, cuts);
+  }
+
+  void require_cuts(TableId table, TableSize cuts) const {
+    if (cuts.ranges < room_for_ranges(layout, node_memory, table, cuts)) return;
+    throw Error(ErrorCode::kLimitExceeded, "there is no room for {} ranges", cuts.ranges + 1);
+  }
+
+  void require_columns(const std::string& creator, std::span<const Column> columns) const {
+    TableSize added;
+    added.set_columns(columns);
+    Taken taken(layout, creator);
+    taken.columns.add(cost_of_columns(added), taken.own_weight);
+    const uint64_t tenth = node_memory / 10;
+    const bool fits_memory =
+        std::min(taken.ranges.memory, kTenthsForRanges * tenth) + taken.columns.memory <=
+        kTenthsForColumns * tenth;
+    const bool fits_message =
+        std::min(taken.ranges.encoded, kBytesForSplits) + taken.columns.encoded <= kBytesForColumns;
+    if (fits_memory && fits_message) return;
+    throw Error(ErrorCode::kLimitExceeded,
+                "{} leaves no room for more columns beside those of {}; drop a table first, or use "
+                "fewer columns with shorter names",
+                fits_message ? fmt::format("node_memory_bytes ({} MiB)", node_memory >> 20)
+                             : "the limit on all tables' descriptions",
+                taken.own_weight > 1 ? fmt::format("all tables, of which {} may have half", creator)
+                                     : "all tables");
+  }
+};
+
+}  // namespace
+
+uint64_t room_for_ranges(const Layout& layout, uint64_t node_memory, TableId table, TableSize like,
+                         TableSize pending) {
+  Taken taken(layout, layout.table(table) != nullptr ? layout.table(table)->creator : "", table);
+  taken.ranges.add(cost_of_ranges(layout, pending));
+  like.ranges = std::max<uint64_t>(1, like.ranges);
+  const Cost cost = cost_of_ranges(layout, like);
+  const auto room_in = [&](uint64_t limit, uint64_t used, uint64_t cost_of_like) {
+    return (std::max(limit, used) - used) / (taken.own_weight * cost_of_like / like.ranges);
+  };
+  return std::max<uint64_t>(
+      1, std::min({room_in(node_memory / 10 * kTenthsForRanges,
+                           taken.ranges.memory + taken.columns.memory, cost.memory),
+                   room_in(kBytesForPresplits, taken.ranges.encoded, cost.encoded),
+                   room_in(kBytesForSplits, taken.ranges.encoded + taken.columns.encoded,
+                           cost.encoded)}));
+}
+
+TableSize size_of_cuts(std::span<const Key> cuts) {
+  TableSize size{.ranges = cuts.size()};
+  for (const Key& cut : cuts) {
+    size.cut_bytes += cut.bytes.size();
+  }
+  return size;
+}
+
+bool has_room_for_splits(const Layout& layout) {
+  const Taken taken(layout, "");
+  return taken.ranges.encoded + taken.columns.encoded < kBytesForSplits;
+}
+
+void require_room(const Layout& layout, uint64_t node_memory, const Command& command) {
+  std::visit(RoomCheck{layout, node_memory}, command);
+}
+
+}  // namespace chunkwise
