@@ -74,6 +74,7 @@ class StandIn(http.server.ThreadingHTTPServer):
         self.fault = lambda method, key: None
         self.archived = {}  # The storage classes of the keys that cannot be read.
         self.storage = "STANDARD"  # That of the others.
+        self.ignored = []  # Headers.
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
     def handle_error(self, request, client_address):
@@ -140,6 +141,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def act(self, key, body):
         objects = self.server.objects
+        for name in self.server.ignored:
+            del self.headers[name]
         if self.command == "DELETE":
             objects.pop(key, None)
             return 204, b""

@@ -88,8 +88,9 @@ Bytes encode_catalog(const BackupCatalog& catalog) {
                {"revision", catalog.revision}});
 }
 
-BackupCatalog decode_catalog(const Bytes& text, const BackupPlace& place) {
-  const Json json = unseal(text, place.path_of(kCatalogFile), kFormat);
+BackupCatalog decode_catalog(const Bytes& text, const BackupPlace& place,
+                             const std::string& name = kCatalogFile) {
+  const Json json = unseal(text, place.path_of(name), kFormat);
   BackupCatalog catalog{.next_number = json.at("next_number"),
                         .writer = json.at("writer"),
                         .revision = json.at("revision")};
@@ -146,13 +147,24 @@ std::vector<CatalogEntry> BackupCatalog::entries() const {
 Repository::~Repository() {
   if (!heartbeat_.joinable()) return;
   heartbeat_ = {};
-  capture([&] { change_as_writer([](BackupCatalog& catalog) { catalog.writer.clear(); }); });
+  capture([&] {
+    change_as_writer([](BackupCatalog& catalog) { catalog.writer.clear(); });
+    if (turns_.has_claimed()) turns_.remove_earlier_files();
+  });
 }
 
 std::optional<BackupCatalog> Repository::read_catalog() const {
   const std::optional<ObjectStore::Object> found = store_->get(kCatalogFile);
-  if (!found) return std::nullopt;
-  return decode_catalog(found->bytes, place_);
+  if (found) return or_newer_copy(decode_catalog(found->bytes, place_));
+  return place_.is_folder() ? std::nullopt : or_newer_copy(std::nullopt);
+}
+
+std::optional<BackupCatalog> Repository::or_newer_copy(std::optional<BackupCatalog> catalog) const {
+  const std::optional<CatalogTurns::Copy> found = turns_.newest_copy();
+  if (!found) return catalog;
+  BackupCatalog copy = decode_catalog(found->bytes, place_, found->name);
+  if (catalog && catalog->revision >= copy.revision) return catalog;
+  return copy;
 }
 
 std::optional<BackupListing> Repository::read_format_1() const {
@@ -169,6 +181,11 @@ Error Repository::busy_error() const {
   return {ErrorCode::kInvalidInput,
           "another backup is writing to {}, or old ones are being removed; wait for that to end",
           place_.url};
+}
+
+Error Repository::taken_over_error() const {
+  return {ErrorCode::kInvalidInput,
+          "another command took {} over while this one was held up; run it again", place_.url};
 }
 
 void Repository::require_empty() const {
@@ -234,9 +251,18 @@ BackupCatalog Repository::begin_writing() {
   if (seen.revision == 0) require_empty();
   wait_out_writer(seen);
   writer_ = this_host() + checksum_text(secure_random_number());
-  BackupCatalog taken = swap_catalog([&](BackupCatalog& catalog) {
+  const auto require_free = [&](const BackupCatalog& catalog) {
     const bool is_free = catalog.writer.empty() || catalog.revision == seen.revision;
     if (!is_free && catalog.writer != writer_) throw busy_error();
+  };
+  const uint64_t last_turn = turns_.last();
+  if (last_turn > 0 || (!place_.is_folder() && !honours_conditions(*store_))) {
+    require_free(read_catalog().value_or(seen));
+    turns_.claim(last_turn + 1);
+  }
+  BackupCatalog taken = swap_catalog([&](BackupCatalog& catalog) {
+    // A claim has stopped any earlier writer, so giving way now would fail both.
+    if (!turns_.has_claimed()) require_free(catalog);
     catalog.writer = writer_;
   });
   heartbeat_ = std::jthread([this](const std::stop_token& stop) {
@@ -255,8 +281,14 @@ BackupCatalog Repository::swap_catalog(const Change& change) {
   for (int swaps = 0; swaps < kMostSwaps; ++swaps) {
     const std::optional<ObjectStore::Object> found = store_->get(kCatalogFile);
     BackupCatalog catalog = found ? decode_catalog(found->bytes, place_) : BackupCatalog{};
+    if (turns_.has_claimed()) catalog = or_newer_copy(catalog).value();
+    const size_t backups_before = catalog.backups.size();
     change(catalog);
     ++catalog.revision;
+    if (turns_.has_claimed()) {
+      if (catalog.backups.size() != backups_before) turns_.start_file();
+      if (!turns_.record(encode_catalog(catalog))) throw taken_over_error();
+    }
     const auto version = found ? std::optional(found->version) : std::nullopt;
     if (store_->put_if(kCatalogFile, encode_catalog(catalog), version)) return catalog;
   }
@@ -265,11 +297,7 @@ BackupCatalog Repository::swap_catalog(const Change& change) {
 
 BackupCatalog Repository::change_as_writer(const Change& change) {
   return swap_catalog([&](BackupCatalog& catalog) {
-    if (catalog.writer != writer_) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "another command took {} over while this one was held up; run it again",
-                  place_.url);
-    }
+    if (catalog.writer != writer_) throw taken_over_error();
     change(catalog);
   });
 }

@@ -1,4 +1,5 @@
 // The backups in one place. Only its catalog is ever rewritten, and only by compare-and-swap.
+// Where the server has none, `CatalogTurns` makes up for it.
 //
 // Invariant: no file that the catalog leads to is removed. A command that changes the place first
 // names itself there as the writer, and each later change of its is refused if another has done so
@@ -13,6 +14,7 @@
 #include <thread>
 
 #include "cli/backup/listing.h"
+#include "cli/backup/turns.h"
 #include "io/image.h"
 
 namespace chunkwise {
@@ -80,6 +82,8 @@ class Repository {
  private:
   using Change = std::function<void(BackupCatalog&)>;
 
+  // The newer of `catalog` and the turns' copy.
+  std::optional<BackupCatalog> or_newer_copy(std::optional<BackupCatalog> catalog) const;
   void require_empty() const;
   Descriptor lock_folder() const;
   bool may_be_at_work(const std::string& writer) const;
@@ -89,9 +93,11 @@ class Repository {
   BackupCatalog change_as_writer(const Change& change);
   uint64_t remove_files(const ObjectStore::Entries& files) const;
   Error busy_error() const;
+  Error taken_over_error() const;
 
   BackupPlace place_;
   std::shared_ptr<ObjectStore> store_ = open_store(place_);
+  CatalogTurns turns_{*store_};
   Descriptor folder_lock_;
   std::string writer_;
   std::mutex changing_;
