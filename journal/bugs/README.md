@@ -600,3 +600,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-554: A user could push their job on a chosen table out of the audit record](hole-554-audit-accounts-crowded.md)
 - [hole-555: A user's share of the disks was not checked through a node that lacked the table](hole-555-disk-share-through-another-node.md)
 - [loss-620: A finished backup could be lost on an S3 server that ignores `If-Match`](loss-620-s3-server-that-ignores-conditions.md)
+- [hole-569: Restored tables escaped their maker's quota](hole-569-restored-tables-escaped-their-makers-quota.md)
+- [wrong-570: Of two shares of a load with one key, either record won](wrong-570-shares-of-a-load-with-one-key.md)

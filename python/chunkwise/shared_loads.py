@@ -1,7 +1,8 @@
 """One atomic load of Parquet files, of which each of several machines sends a share.
 
-The machines never talk to each other. Of n shares, number i stages the pages n + i, 2n + i and so
-on, and last an empty page i. Whoever finds all of the first n staged commits the load.
+The machines never talk to each other. Of n shares, number i stages its pages as series i + 1, so
+that all are in the files' order, and last an empty page i. Whoever finds all of the first n staged
+commits the load.
 """
 
 import hashlib
@@ -16,12 +17,13 @@ from .parquet import Run
 from .progress import ProgressBar
 
 MOST_SHARES = 10_000
+PAGES_IN_SERIES = 1 << 32
 RECHECK_SECONDS = 0.5
 
 
 def load_number(*facts: object) -> int:
     """A page's first staging counts. So the facts must have all that the pages depend on."""
-    facts += loading.MAX_PAGE_RECORDS, loading.MAX_PAGE_FIELDS, loading.PAGE_BYTES
+    facts += loading.MAX_PAGE_RECORDS, loading.MAX_PAGE_FIELDS, loading.PAGE_BYTES, PAGES_IN_SERIES
     return int.from_bytes(hashlib.sha256(ascii(facts).encode()).digest()[:8]) >> 1 | 1
 
 
@@ -44,7 +46,7 @@ class Share:
         staged = set(progress["pages"])
         if progress["state"] == "committed" or self._share in staged:
             return
-        numbered = zip(itertools.count(self._shares + self._share, self._shares), pages)
+        numbered = zip(itertools.count((self._share + 1) * PAGES_IN_SERIES), pages)
         try:
             self._load.stage((page for page in numbered if page[0] not in staged), records)
         except InvalidInput:
@@ -64,14 +66,13 @@ class Share:
                         return None
                     bar.show(f"waiting for share {min(missing)}", 1 - len(missing) / self._shares)
                     time.sleep(RECHECK_SECONDS + len(staged) * self._shares / 1e6)
-                elif gaps := set(range(max(staged))) - staged:  # Shares differ in length.
-                    self._stage_empty(gaps)
                 else:
-                    return self._load.commit(max(staged) + 1)
+                    return self._load.commit(len(staged))
         if progress["state"] != "committed":
             raise Unavailable(
                 "the load wrote nothing: another share failed, or did not come within "
-                "load_timeout. All need the same user, name, files, options and version of pyarrow"
+                "load_timeout. All need the same user, name, files, options, and versions of "
+                "chunkwise and pyarrow"
             )
         return int(progress["snapshot"])
 

@@ -102,6 +102,16 @@ struct PublishDraft {
   CW_FIELDS(draft, replaces)
 };
 
+// Adds to the users who are to appear with a draft's tables; see draft_users.h.
+struct StageUsers {
+  static constexpr std::string_view kName = "StageUsers";
+  DraftId draft;
+  std::map<std::string, UserInfo> users;
+  std::map<TableId, std::string> creators;  // For whom the tables are to count.
+
+  CW_FIELDS(draft, users, creators)
+};
+
 // Drops the draft's tables, unless it has been published.
 struct DiscardDraft {
   static constexpr std::string_view kName = "DiscardDraft";
@@ -548,7 +558,8 @@ using Command =
                  RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
                  PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
                  FinishCheckedLoad, UnlessHeld, GiveUpRanges, SetMaintenance, AddStream,
-                 RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable, WithinRoom>;
+                 RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable, WithinRoom,
+                 StageUsers>;
 
 // The command, but refused unless the permit's user, if any, still has its right and its token.
 Command if_allowed(const ClientChange& permit, Command command);

@@ -8,6 +8,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxOpenLoads = 256;
+constexpr uint64_t kPagesInSeries = uint64_t{1} << 32;
 
 Error abandoned_error() {
   return {ErrorCode::kUnavailable,
@@ -23,13 +24,14 @@ uint64_t memory_of(const ChunkInfo& part) {
 
 }  // namespace
 
-void Load::check_numbers() const {
-  if (pages.empty() || pages.rbegin()->first == pages.size() - 1) return;
-  uint64_t missing = 0;
-  while (pages.contains(missing)) {
-    ++missing;
+void Load::check_numbers(bool may_have_series) const {
+  uint64_t next = 0;
+  for (const uint64_t page : std::views::keys(pages)) {
+    if (may_have_series) next = std::max(next, page - page % kPagesInSeries);
+    if (page != next)
+      throw Error(ErrorCode::kInvalidInput, "the load's page {} has not been staged", next);
+    ++next;
   }
-  throw Error(ErrorCode::kInvalidInput, "the load's page {} has not been staged", missing);
 }
 
 // A user with a quota may take half of the places.

@@ -21,8 +21,9 @@ struct Load {
   std::string user;  // If it counts toward a quota.
 
   Epoch last_needed() const { return std::max(touched, expiry); }
-  // Throws kInvalidInput if a page is missing below the last.
-  void check_numbers() const;
+  // Throws kInvalidInput if a page is missing below the last. If it `may_have_series`, any multiple
+  // of 2^32 may begin one, so that senders who do not know each other's pages have an order.
+  void check_numbers(bool may_have_series) const;
 
   CW_GROWN_FIELDS((table, touched, expiry, closed, committed, pages), user)
 };

@@ -76,7 +76,8 @@ Bytes ClusterState::query(std::string_view question) const {
 Bytes ClusterState::save() const {
   Bytes saved;
   Encoder encoder(saved);
-  encoder(kFieldsFormat, layout_.as_change(), writes_, holds_, streams_, shares_by_user_);
+  encoder(kFieldsFormat, layout_.as_change(), writes_, holds_, streams_, shares_by_user_,
+          draft_users_);
   return saved;
 }
 
@@ -94,11 +95,12 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   writes_ = {};
   holds_ = {};
   streams_ = {};
+  draft_users_ = {};
   decoder(whole, writes_);
   writes_.loads.count_memory();
   if (format >= 3) decoder(holds_, streams_);
   shares_by_user_ = false;
-  if (format >= 4) decoder(shares_by_user_);
+  if (format >= 4) decoder(shares_by_user_, draft_users_);
   layout_ = {};
   layout_.apply(whole);
   CW_CHECK(epoch() == stamp.epoch);
@@ -203,6 +205,18 @@ void ClusterState::run(const EditUser& edit, CommandResult& /*result*/) {
   }
   change_layout({.users = edit.after ? UsersChange{epoch(), {*edit.after}}
                                      : UsersChange{epoch(), {}, {edit.name}}});
+}
+
+void ClusterState::run(const StageUsers& stage, CommandResult& /*result*/) {
+  draft_users_.stage(stage, layout_);
+}
+
+LayoutChange ClusterState::publication(const PublishDraft& publish) {
+  return draft_users_.publish(publish.draft, rules()(publish), layout_.users(), epoch());
+}
+
+void ClusterState::run(const PublishDraft& publish, CommandResult& /*result*/) {
+  change_layout(publication(publish));
 }
 
 void ClusterState::run(const RemoveNode& remove, CommandResult& /*result*/) {
@@ -358,7 +372,7 @@ void ClusterState::run(const CommitNextLoad& next, CommandResult& result) {
 }
 
 void ClusterState::run(const FinishLoad& finish, CommandResult& result) {
-  if (finish.publish) rules()(*finish.publish);  // For its refusal.
+  if (finish.publish) publication(*finish.publish);  // For its refusal.
   finish_load(finish, result);
   if (finish.publish) run(*finish.publish, result);
 }
@@ -411,7 +425,7 @@ void ClusterState::finish_load(const FinishLoad& finish, CommandResult& result) 
     }
   }
   if (load == nullptr && finish.commit.pages == 0) return;
-  if (load != nullptr) load->check_numbers();
+  if (load != nullptr) load->check_numbers(/*may_have_series=*/shares_by_user_);
   if (!still_vouch(layout_, finish.witnesses)) {
     throw Error(ErrorCode::kStale, "a node that holds a staged page has restarted");
   }
@@ -486,6 +500,7 @@ void ClusterState::change_layout(LayoutChange change) {
   streams_.follow(change, layout_);
   change.epoch = epoch();
   layout_.apply(change);
+  if (!change.tables.empty() || !change.removed_tables.empty()) draft_users_.forget_ended(layout_);
   if (listener_) listener_(change);
   writes_.changes.push_back(std::move(change));
 }

@@ -11,6 +11,7 @@
 #include <deque>
 #include <functional>
 
+#include "cluster/draft_users.h"
 #include "cluster/feed.h"
 #include "cluster/key_holds.h"
 #include "cluster/layout_rules.h"
@@ -181,6 +182,8 @@ class ClusterState final : public StateMachine {
   void run(const CreateTable& create, CommandResult& result);
   void run(const ChangeUsers& command, CommandResult& result);
   void run(const EditUser& edit, CommandResult& result);
+  void run(const StageUsers& stage, CommandResult& result);
+  void run(const PublishDraft& publish, CommandResult& result);
   void run(const RemoveNode& remove, CommandResult& result);
   void run(const AddColumn& add, CommandResult& result);
   void run(const ExpireRecords& expire, CommandResult& result);
@@ -211,6 +214,7 @@ class ClusterState final : public StateMachine {
   LayoutRules rules() {
     return {layout_, writes_.ids, epoch(), horizon().trim, horizon().retention, shares_by_user_};
   }
+  LayoutChange publication(const PublishDraft& publish);
   void change_layout(LayoutChange change);
   void note_stray(const ChunkInfo& chunk);
   bool is_too_late(const ChunkInfo& chunk) const;
@@ -240,6 +244,7 @@ class ClusterState final : public StateMachine {
   WriteState writes_;
   KeyHolds holds_;
   Streams streams_;
+  DraftUsers draft_users_;
   // From when a node of 0.5 has joined. Commands before that keep the outcomes that they had.
   bool shares_by_user_ = false;
   std::function<void(const LayoutChange&)> listener_;

@@ -85,6 +85,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
   for (const Command& newer : std::vector<Command>{
            CommitNextLoad{{LoadId{8}, 1}, Epoch{7}},
            PublishDraft{DraftId{4}, kTable},
+           StageUsers{DraftId{4}, {{"ann", {"ann"}}}, {{kTable, "ann"}}},
            DiscardDraft{DraftId{4}},
            EndAttempt{attempt},
            NoteTime{kTable, Epoch{5}, 6},

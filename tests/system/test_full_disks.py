@@ -115,6 +115,23 @@ def test_a_user_without_rights_cannot_fill_every_disk_with_loads(cluster):
     write_megabytes(kept, 2, 10)
 
 
+@pytest.mark.parametrize("options", [[], ["--table=own"]])
+def test_a_restored_table_counts_for_its_maker(cluster, start_cluster, tmp_path, options):
+    old, db = start_cluster(1), cluster.connect()
+    with chunkwise.connect(old.folder, token=old.connect().users.add("ann")) as ann:
+        ann.create_table("own", {"id": "int", "s": "bytes"}, "id")
+    old.command("backup", tmp_path / "backup")
+    token = db.users.add("ann") if options else None
+    cluster.command("restore", tmp_path / "backup", *options)
+    if options:
+        db.users.grant("ann", "write", "own")
+    with chunkwise.connect(cluster.folder, token=token or db.users.add_token("ann")) as ann:
+        with pytest.raises(chunkwise.LimitExceeded, match="the tables that ann has made"):
+            for load in range(30):
+                rows = [{"id": 200 * load + i, "s": os.urandom(5000)} for i in range(200)]
+                ann.table("own").load(rows, timeout=60)
+
+
 def test_a_user_without_rights_cannot_fill_every_disk_with_deletes(cluster):
     with chunkwise.connect(cluster.folder, token=cluster.connect().users.add("ann")) as ann:
         table = ann.create_table("own", {"key": "bytes"}, "key")

@@ -254,14 +254,16 @@ def test_a_restore_whose_table_is_made_while_it_loads_adds_no_user(start_cluster
     assert "boss is left out" in new.command("restore", tmp_path).stderr
 
 
-@pytest.mark.known_issue("promise-332")
-def test_a_restore_whose_table_is_made_at_the_last_moment_adds_no_user(start_cluster, tmp_path):
+@pytest.mark.parametrize("mark", [b"/import-users", b"/publish"])
+def test_a_restore_whose_table_is_made_at_the_last_moment_adds_no_user(
+    start_cluster, tmp_path, mark
+):
     old, new = start_cluster(1), start_cluster(1)
     old.connect().users.add("ann")
     old.connect().create_table("t", COLUMNS, "n")
     old.command("backup", tmp_path)
     with ThreadPoolExecutor(1) as pool, closing(FaultyLink(new, new.nodes[0]["address"])) as link:
-        link.catch(b"/import-users")
+        link.catch(mark)
         restoring = pool.submit(link.command, "restore", tmp_path)
         caught = link.caught()
         new.connect().create_table("t", COLUMNS, "n")

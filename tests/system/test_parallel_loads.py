@@ -86,6 +86,16 @@ def test_shares_appear_together(write, target, tmp_path, shares):
     assert send(0) == ack and len(values(target)) == 102
 
 
+@pytest.mark.parametrize("order", [[0, 1], [2, 0, 1], [6, 5, 4, 3, 2, 1, 0]])
+def test_of_shares_with_one_key_the_later_record_wins(write, target, tmp_path, order):
+    ids = random.Random(1).choices(range(150), k=403)
+    write("a", ids[:200], range(200))
+    write("b", ids[200:], range(200, 403))
+    for share in order:
+        target.load_share(tmp_path, name="monday", share=share, of=len(order), wait=False)
+    assert {record.id: record.v for record in target.scan()} == dict(zip(ids, range(403)))
+
+
 @pytest.mark.parametrize("offset", [0, 1000])
 def test_a_share_that_was_stopped_goes_on_only_with_the_same_files(
     write, target, tmp_path, monkeypatch, offset

@@ -109,22 +109,11 @@ class Restore {
       for (const auto& [name, table] : backup_.tables) {
         load_table(table, made.at(name));
       }
-      require_free_names();
-      // Users come first, since a restore cannot be run again once its tables have appeared.
       return import_users();
     });
     if (!users && users.error().code() == ErrorCode::kUnavailable && !is_format_1_) draft.keep();
     const uint64_t added = users.take();
-    if (!made.empty()) {
-      Result<Json> published = capture([&] { return draft.publish(); });
-      if (!published && added > 0) {
-        throw Error(
-            published.error().code(),
-            "{}. The restore had added {} users, without tokens; leave them for the next one",
-            published.error().what(), added);
-      }
-      published.take();
-    }
+    if (!made.empty()) draft.publish();
     for (const auto& [name, table] : backup_.tables) {
       report_restored(name, table);
     }
@@ -135,16 +124,6 @@ class Restore {
 
  private:
   bool has_users() const { return options_.tables.empty() && !backup_.users.empty(); }
-
-  void require_free_names() {
-    for (const Json listing = client_->get("/v1/tables");
-         const Json& table : listing.at("tables")) {
-      if (!backup_.tables.contains(table.at("name"))) continue;
-      throw Error(ErrorCode::kInvalidInput,
-                  "the table '{}' already exists: it was made meanwhile, so nothing was restored",
-                  text_of(table.at("name")));
-    }
-  }
 
   void report_removed_users() {
     std::set<Json> present;
@@ -159,11 +138,18 @@ class Restore {
     }
   }
 
+  // They appear with the draft's tables. Naming those gets the call refused if the draft is gone.
   uint64_t import_users() {
     const std::string path = fmt::format("/v1/import-users?draft={}", draft_number_);
+    Json creators = Json::object();
+    for (const auto& [name, table] : backup_.tables) {
+      creators[name] = table.description.value("creator", "");
+    }
     uint64_t added = 0;
-    for (const Json& users : has_users() ? split_users(backup_.users) : std::vector<Json>()) {
-      added += client_->change("POST", path, {{"users", users}}).at("added").get<uint64_t>();
+    for (const Json& users :
+         has_users() ? split_users(backup_.users) : std::vector<Json>(1, Json::array())) {
+      const Json body = {{"users", users}, {"creators", creators}};
+      added += client_->change("POST", path, body).at("added").get<uint64_t>();
     }
     return added;
   }

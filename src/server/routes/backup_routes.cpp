@@ -32,6 +32,7 @@ auto read_order(ApiCall& call, Read read) {
 Json describe_for_backup(const Layout& layout, const TableInfo& table) {
   Json json = describe_table(layout, table);
   json["placeholder"] = is_placeholder(table);
+  json["creator"] = table.creator;
   json["cuts"] = Json::array();
   for (const Range* range : layout.ranges_in(table.id)) {
     if (range->keys.end) json["cuts"].push_back(key_token(*range->keys.end));
@@ -62,18 +63,23 @@ UserInfo parse_user(const TableIds& tables, const Json& json) {
   return user;
 }
 
-Error too_many_users() {
-  return {ErrorCode::kLimitExceeded, "a cluster can have {} users", kMaxUsers};
-}
-
-std::vector<UserInfo> parse_users(const TableIds& tables, std::string_view text) {
-  const JsonObject body = parse_long_json(text, {"users"});
-  std::vector<UserInfo> users;
+StageUsers parse_users(const TableIds& tables, std::string_view text) {
+  const JsonObject body = parse_long_json(text, {"users", "creators"});
+  StageUsers stage;
   for (const Json& json : body.require("users", Json::value_t::array)) {
-    if (users.size() == kMaxUsers) throw too_many_users();
-    users.push_back(parse_user(tables, json));
+    if (stage.users.size() == kMaxUsers) throw too_many_users_error();
+    const UserInfo user = parse_user(tables, json);
+    stage.users[user.name] = user;
   }
-  return users;
+  if (const Json* creators = body.find("creators", Json::value_t::object)) {
+    for (const auto& [name, creator] : creators->items()) {
+      if (!creator.is_string())
+        throw Error(ErrorCode::kInvalidInput, "the values of 'creators' must be users' names");
+      if (!tables.contains(name)) throw table_dropped_error();
+      if (creator != "") validate_user_name(stage.creators[tables.at(name)] = creator);
+    }
+  }
+  return stage;
 }
 
 // With the versions of their columns.
@@ -269,8 +275,7 @@ Task<HttpResponse> import_page(ApiCall& call) {
   co_return json_response({{"records", records}});
 }
 
-// They get no tokens. A user who exists is left alone, but for one without a token, as a restore
-// that was killed leaves them: that one gets the rights on the draft's tables.
+// They get no tokens. If the draft has tables, they appear only with those.
 Task<HttpResponse> import_users(ApiCall& call) {
   StoreNode& store = call.context.store;
   co_await store.client().refresh(call.deadline());
@@ -279,30 +284,22 @@ Task<HttpResponse> import_users(ApiCall& call) {
   for (const auto& [id, table] : store.view().layout().tables()) {
     if (table.draft == draft) tables.emplace(table.name, id);
   }
-  const std::vector<UserInfo> wanted = co_await call.take_body(
+  const bool is_staged = draft && !tables.empty();
+  StageUsers wanted = co_await call.take_body(
       [tables = std::move(tables)](const Bytes& body) { return parse_users(tables, body); });
+  wanted.draft = draft;
   const ChangeOutcome outcome =
       co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
         const Users& known = store.view().layout().users();
-        std::vector<UserInfo> users;
-        size_t total = known.all().size();
-        for (const UserInfo& user : wanted) {
-          const UserInfo* existing = known.named(user.name);
-          if (existing == nullptr && !known.is_retired(user.name)) {
-            users.push_back(user);
-            ++total;
-          } else if (existing != nullptr && draft && existing->tokens.empty()) {
-            UserInfo& merged = users.emplace_back(*existing);
-            merged.rights.insert(user.rights.begin(), user.rights.end());
-            merged.on_all_tables = std::max(merged.on_all_tables, user.on_all_tables);
-          }
-        }
-        if (total > kMaxUsers) throw too_many_users();
+        std::vector<UserInfo> users = users_to_import(known, wanted.users, draft != DraftId{});
         change.right = Right::kAdmin;
         change.note = users.size();
         std::optional<Command> command;
-        if (!users.empty())
+        if (is_staged) {
+          command = wanted;
+        } else if (!users.empty()) {
           command = ChangeUsers{{.version = known.version(), .users = std::move(users)}};
+        }
         co_return co_await call.make_change(change, std::move(command));
       });
   co_return json_response({{"added", outcome.note}});
