@@ -602,3 +602,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-620: A finished backup could be lost on an S3 server that ignores `If-Match`](loss-620-s3-server-that-ignores-conditions.md)
 - [hole-569: Restored tables escaped their maker's quota](hole-569-restored-tables-escaped-their-makers-quota.md)
 - [wrong-570: Of two shares of a load with one key, either record won](wrong-570-shares-of-a-load-with-one-key.md)
+- [promise-400: An append at an old tag is refused though only other keys have changed](promise-400-append-at-an-old-tag.md)
