@@ -14,3 +14,5 @@ a header is repeated, or the file begins with a mark. A dump whose rows all end 
 **Test.** `tests/system/test_load_escapes.py`. Six cases fail without the fix, and five others check files that must still load.
 
 **Cost.** Dumps with different line ends that were joined with none of those signs must be loaded apart. Other files are not checked.
+
+**A second tester (a model)** found that a last column of codes such as `007` was taken to hold no text. It now counts as text.

@@ -13,3 +13,5 @@
 **Test.** `test_floats_whose_type_is_not_recorded_do_not_become_text` in `tests/system/test_partitions.py`; both cases fail without the fix. `1.0E7` left the case that expects text, as it is no version.
 
 **Cost.** Folders of text such as `model=1.5` need `types=` once, for a new table. No time.
+
+**A second tester (a model)** found that `1e-7`, `inf` or `nan` still made the column text. They now count as floats.

@@ -11,3 +11,5 @@
 **Test.** `test_a_word_inside_a_name_makes_no_version` in `tests/system/test_load_columns.py`, which fails without the fix.
 
 **Cost.** None.
+
+**A second tester (a model)** found that `icd9_dx` and `version_name` no longer counted, and that files were compared only for such as `1.1`. Any whole word now counts, unless the last one names an amount, and such columns are compared whole across files.

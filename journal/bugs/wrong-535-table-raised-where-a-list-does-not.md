@@ -15,3 +15,5 @@ Starting again with real lists was not chosen, as `rows += small_table` would th
 **Test.** `tests/differential/test_table_as_list.py`: 14 of its 16 cases fail without the fix, and the others check `+=`. `concatenated` in `tests/system/test_second_tables.py`.
 
 **Cost.** None for a job that was answered before.
+
+**A second tester (a model)** found that the first fix read `co_code`, a tripwire, so `rows += table` made the whole job plain Python. It now asks CPython directly. A handler could also still catch the error of `sum([a, b], [])` or `copy.copy(txns)`; both now answer. Other C functions that demand a real list still raise, and the docs say that a table is none.

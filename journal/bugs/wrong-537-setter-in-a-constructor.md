@@ -11,3 +11,5 @@
 **Test.** The case `Watched(log=...)` of `test_a_hash_with_any_effect_runs_as_often_as_in_cpython`, which fails without the fix. With a positional argument it passed before.
 
 **Cost.** A job whose comparison makes such objects runs as plain Python. It was not timed.
+
+**A second tester (a model)** found that any property of that name made the job plain Python. One that plainly has no setter no longer counts.

@@ -11,3 +11,5 @@
 **Test.** `test_a_saved_dataclass_has_only_its_fields` in `tests/system/test_result_names.py`, which fails without the fix.
 
 **Cost.** A table that such a save made earlier has that column, which later appends leave out.
+
+**A second tester (a model)** timed a save of 500,000 dataclasses at 3.6 s, against 1.9 s on 0.4. The function no longer calls `dataclasses.fields` for each. That was not timed again.

@@ -15,7 +15,8 @@ _HIVE_NONE = "__HIVE_DEFAULT_PARTITION__"
 _MARKERS = ("NULL", "null", "None", "<NA>", "NaT")  # As in a text file, they are None outside text.
 _OLD_DUCKDB = re.compile(r"DuckDB( version v(0|1\.[0-4])\..*)?")  # Its name for None is NULL.
 _WHOLE = re.compile(r"0|-?[1-9][0-9]{0,17}")
-_FRACTION = re.compile(r"-?(0|[1-9][0-9]*)\.[0-9]+(E-?[0-9]+)?")
+_FRACTION = re.compile(r"-?((0|[1-9][0-9]*)\.[0-9]+([Ee][-+]?[0-9]+)?|[1-9]e[-+][0-9]+)")
+_NOT_FINITE = {"nan", "NaN", "inf", "-inf", "Infinity", "-Infinity"}
 # Not 3.10, which a decimal column may have written.
 _VERSION = re.compile(
     r"(v|(.*[^a-z])?(ver|version|release)|.*(?-i:Version|Release))=[0-9]+(\.(0|[0-9]*[1-9]))?",
@@ -88,7 +89,8 @@ def kinds_of(values: Collection[Partition]) -> set[str | None]:
     others = [text for text in texts if not _WHOLE.fullmatch(text)]
     if not others:
         return {"int"}
-    if not all(map(_FRACTION.fullmatch, others)) or len(set(map(float, texts))) < len(texts):
+    are_floats = all(map(_FRACTION.fullmatch, {*others} - _NOT_FINITE)) and texts - _NOT_FINITE
+    if not are_floats or len(set(map(float, texts))) < len(texts):
         return {"str"}
     # 7.5 may be a float, a decimal or a version, and a later load may bring 7.50.
     are_versions = all(

@@ -471,3 +471,21 @@ def test_a_comparison_reaches_only_the_methods_of_its_own_operators(key):
             return sum(t.k for t in txns), Stats() + 1, str(Stats()), Alert() < Alert()
         """
     )
+
+
+def test_a_property_without_a_setter_is_not_assigned():
+    assert runs_once_in_parallel(
+        """
+        class Price:
+            @property
+            def cents(self):
+                return 1
+        class Money:
+            def __init__(self, cents):
+                self.cents = cents
+            def __lt__(self, other):
+                return Money(self.cents).cents < other.cents
+        def job(txns):
+            return sum(t.k for t in txns), Price().cents, Money(1) < Money(2)
+        """
+    )

@@ -6,7 +6,9 @@ import tables
 
 
 def job(body):
-    return "import functools, operator, random\ndef job(txns):\n    " + body.replace("\n", "\n    ")
+    return "import copy, functools, operator, random\ndef job(txns):\n    " + body.replace(
+        "\n", "\n    "
+    )
 
 
 @pytest.mark.parametrize(
@@ -22,6 +24,9 @@ def job(body):
         "rows = same = [0]\nrows += txns\nreturn len(same)",
         "rows = [0]\nfunctools.reduce(operator.iadd, [txns], rows)\nreturn len(rows)",
         "return txns + (1,)",
+        "return len(sum([txns, txns], [])), len(functools.reduce(operator.add, [txns] * 3))",
+        "return copy.copy(txns).pop().seq, copy.deepcopy(txns).pop().seq, len(txns)",
+        "rows = xs = []\nfor t in txns:\n    if t.seq == 3:\n        rows += txns\nreturn len(xs)",
     ],
 )
 def test_a_table_is_added_repeated_and_copied(body):
@@ -44,5 +49,13 @@ def test_no_handler_hides_a_change(change):
 
 
 def test_an_error_that_only_a_table_causes_is_a_refusal():
-    run = harness.split(job("return len(operator.add([], txns))"))
+    run = harness.split(job("return len(operator.concat([], txns))"))
     assert run.failure[0] == "Refused" and "a table is no list" in run.failure[1]
+
+
+@pytest.mark.parametrize("line", ["rows += txns", "rows = [rows][0] + [txns][0]"])
+def test_adding_a_table_to_a_list_leaves_other_loops_parallel(line):
+    run = harness.split(
+        job(f"rows = []\n{line}\nreturn sum(t.small for t in txns)"), tables.awkward()
+    )
+    assert run.passes[-1]["mode"] == "parallel"

@@ -299,6 +299,11 @@ def test_a_word_inside_a_name_makes_no_version(load, name):
     assert load(f"id,{name}\n1,0.5\n2,0.50\n", "--key id") == [(1, 0.5), (2, 0.5)]
 
 
+@pytest.mark.parametrize("name", ["icd9_dx", "version_name", "releaseTag"])
+def test_codes_are_known_by_any_word_of_their_name_and_across_files(load, name):
+    assert 'other than "1.5"' in load([f"id,{name}\n1,1.5\n", f"id,{name}\n2,1.50\n"], "--key id")
+
+
 def test_what_looks_like_amounts_hides_no_versions(load):
     assert 'other than "1.1"' in column_of(load, "1.0|1.00|1.1|1.10")
     assert 'other than "1.5"' in load("id,app_version\n1,1.5\n2,1.50\n", "--key id")

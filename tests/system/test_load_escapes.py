@@ -105,6 +105,10 @@ def test_a_line_end_that_can_be_no_value_stops_no_dump(load, saved, wanted):
     assert load(saved, "--key id --escapes all") == list(enumerate(wanted, 1))
 
 
+def test_a_carriage_return_after_a_code_may_be_a_part_of_it(load):
+    assert "line 3: it ends with" in load("id,v\n1,001\n2,007\r\n3,009\n", "--key id --escapes all")
+
+
 def test_joined_dumps_may_differ_in_their_line_ends_and_marks(load):
     options = "--columns k,v --key k --escapes all --quotes none --second-header load"
     joined = "a\tx\nb\tx\nc\tx\n\ufeffd\tx\r\ne\t\\N\r\n"

@@ -143,7 +143,15 @@ def test_files_whose_own_columns_are_all_left_out(db, folders, tmp_path):
         db.load(next(_names), put(tmp_path / "plain", id=[1]), "id", ignore=["id"])
 
 
-@pytest.mark.parametrize("name, column", [("v", [-0.25, 7.5]), ("conversion", [19.0, 7.5])])
+@pytest.mark.parametrize(
+    "name, column",
+    [
+        ("v", [-0.25, 7.5]),
+        ("conversion", [19.0, 7.5]),
+        ("r", [1e-7, 2.0]),
+        ("r", [float("inf"), 0.5]),
+    ],
+)
 def test_floats_whose_type_is_not_recorded_do_not_become_text(db, tmp_path, name, column):
     parquet.write_to_dataset(pyarrow.table({"id": [0, 1], name: column}), tmp_path, [name])
     with pytest.raises(chunkwise.InvalidInput, match=f"column '{name}'.*types=.*float"):

@@ -1,6 +1,7 @@
 #include "cli/load/fractions.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "base/text.h"
 
@@ -12,6 +13,19 @@ std::string_view text_in(const auto& stem) {
 }
 
 }  // namespace
+
+bool is_named_as_label(const std::string& column) {
+  static const std::regex hump("([a-z])([A-Z])");
+  static const std::regex label(
+      "(version|release|code|icd|diag|diagnosis|section|clause)(s|no|nr|num|number|id|name)?([^a-z]"
+      "|$)",
+      std::regex::icase);
+  static const std::regex amount(
+      "conversion|(amount|amt|discount|rate|price|cost|fee|total|pct|percent|share|score)s?$",
+      std::regex::icase);
+  const std::string words = std::regex_replace(column.substr(0, 256), hump, "$1_$2");
+  return std::regex_search(words, label) && !std::regex_search(words, amount);
+}
 
 bool Fractions::Twins::are_whole() const {
   return !is_digit(text[text.find_last_not_of('0')]);

@@ -11,6 +11,9 @@
 
 namespace chunkwise {
 
+// As `icd9_dx` and `appVersion` are, but not `conversion` or `promo_code_discount`.
+bool is_named_as_label(const std::string& column);
+
 class Fractions {
  public:
   struct Twins {

@@ -6,7 +6,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <regex>
 
 #include "cli/load/inference.h"
 
@@ -77,14 +76,6 @@ std::string_view as_bool(std::string_view text) {
   if (text.size() > 3) return text;
   if (is("yes") || is("y") || is("t")) return "true";
   return is("no") || is("n") || is("f") ? "false" : text;
-}
-
-// It goes by the last word, so `promo_code_discount` is an amount.
-bool is_named_as_label(const std::string& name) {
-  static const std::regex label(
-      "(version|release|code|icd|diag|diagnosis|section|clause)(s|no|nr|num|number|id|cm|[0-9])*$");
-  const std::string folded = fold_name(name);
-  return std::regex_search(folded, label) && !absl::StrContains(folded, "conversion");
 }
 
 }  // namespace
@@ -306,7 +297,7 @@ void Inference::check_twins(const SurveyedFile& file, const ColumnSurvey& column
   if (!all.may_hide_twins() || !may_be_label()) return;
   Parts parts = parts_of(files_, column.name);
   std::erase_if(parts, [](auto part) { return !is_as_typed(*part.first, *part.second); });
-  if (parts.back().first == &file) compare_all_fractions(parts, is_key, ask);
+  if (parts.back().first == &file) compare_all_fractions(parts, is_label, ask);
 }
 
 // "1,3" and "101,102,103" are lists as well as numbers, unless the column has one such as "2,05".

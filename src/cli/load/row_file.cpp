@@ -140,7 +140,9 @@ void RowFile::settle(Survey& survey, ColumnNames& names) {
 void RowFile::check_row_ends(const Survey& survey) const {
   if (survey.headers.left_out > 0 || columns_.empty()) return;  // Files were joined.
   const ColumnSurvey* const last = survey.find(columns_.back());
-  const auto fits = [&](Reading reading) { return last->values > 0 && last->fits(reading); };
+  const auto fits = [&](Reading reading) {
+    return last->values > 0 && !last->identifier && last->fits(reading);
+  };
   using enum Reading;
   const bool ends_in_text =
       last != nullptr &&

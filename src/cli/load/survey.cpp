@@ -334,7 +334,8 @@ void Survey::merge(Survey later) {
   is_last = later.is_last;
   for (ColumnSurvey& column : columns) {
     // Another file may be another program's, with 2.50 for 2.5.
-    if (is_last && std::ranges::count(key, fold_name(column.name)) == 0) {
+    if (is_last && std::ranges::count(key, fold_name(column.name)) == 0 &&
+        !is_named_as_label(column.name)) {
       column.fractions.keep_only_tenths();
     }
   }

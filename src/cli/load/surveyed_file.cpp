@@ -87,7 +87,7 @@ bool is_number(ColumnType type) {
 }
 
 void compare_all_fractions(
-    const Parts& parts, bool is_key,
+    const Parts& parts, bool is_label,
     const std::function<bool(const SurveyedFile&, const Fractions&)>& is_enough) {
   constexpr uint64_t kValuesInSlice = 4'000'000;
   const size_t slices = 1 + merged(parts).values / kValuesInSlice;
@@ -102,7 +102,7 @@ void compare_all_fractions(
       };
       file->rows.for_each_block(kAnyBlock,
                                 [&](const TextBlock& block) { file->rows.read(block, add); });
-      if (!is_key) own.keep_only_tenths();
+      if (!is_label) own.keep_only_tenths();
       all.merge(own);
       if (is_enough(*file, all)) return;
     }

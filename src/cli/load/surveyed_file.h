@@ -42,7 +42,7 @@ bool is_number(ColumnType type);
 // Reads the files again, once for every few million values, so that memory stays bounded. After
 // each it shows what it has found, until `is_enough` says so.
 void compare_all_fractions(
-    const Parts& parts, bool is_key,
+    const Parts& parts, bool is_label,
     const std::function<bool(const SurveyedFile&, const Fractions&)>& is_enough);
 
 }  // namespace chunkwise

@@ -444,8 +444,9 @@ Error same_names_error() {
 
 py::dict fields_of_dataclass(py::handle value) {
   py::dict fields;
-  for (py::handle field : library_object("dataclasses.fields")(value)) {
-    fields[field.attr("name")] = value.attr(field.attr("name"));
+  const py::object plain = library_object("dataclasses._FIELD");
+  for (const auto [name, field] : py::dict(value.attr("__dataclass_fields__"))) {
+    if (plain.is(py::object(field.attr("_field_type")))) fields[name] = value.attr(name);
   }
   return fields;
 }

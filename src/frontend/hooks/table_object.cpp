@@ -129,24 +129,38 @@ PyObject* concatenate(PyObject* left, PyObject* right) {
   });
 }
 
-bool is_at_plus() {
+// A loop's step may be the replay of a `+=`.
+bool may_add_in_place() {
   const py::object frame = running_frame();
-  if (!frame) return false;
-  const py::bytes code = frame.attr("f_code").attr("co_code");
-  const auto step = std::string_view(code).substr(frame.attr("f_lasti").cast<size_t>());
-  return static_cast<uint8_t>(step[0]) == BINARY_OP && step[1] == NB_ADD;
+  if (!frame) return true;
+  auto* const raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
+  const py::object code = checked(reinterpret_cast<PyObject*>(PyFrame_GetCode(raw)));
+  const py::bytes steps = checked(PyCode_GetCode(reinterpret_cast<PyCodeObject*>(code.ptr())));
+  const auto step = std::string_view(steps).substr(PyFrame_GetLasti(raw));
+  const auto operation = static_cast<uint8_t>(step[0]);
+  if (operation == BINARY_OP) return step[1] != NB_ADD;
+  return operation == FOR_ITER || operation == SEND || current_run().source.has_word("iadd") ||
+         current_run().source.has_word(".iadd");
 }
 
 // Python also calls this for `rows += txns`, which must change the list.
 PyObject* add_to_list(PyObject* left, PyObject* right) {
   return for_python([&] {
-    return checked(PyList_Check(left) && is_at_plus() ? concatenate(left, right)
-                                                      : Py_NewRef(Py_NotImplemented));
+    return checked(PyList_Check(left) && !may_add_in_place() ? concatenate(left, right)
+                                                             : Py_NewRef(Py_NotImplemented));
   });
 }
 
 PyObject* repeat_table(PyObject* self, Py_ssize_t times) {
   return for_python([&] { return checked(PySequence_Repeat(Table::as_list(self).ptr(), times)); });
+}
+
+PyObject* copy_table(PyObject* self, PyObject* memo) {
+  return for_python([&] {
+    const py::object items = Table::as_list(self);
+    return memo == nullptr ? items.attr("copy")()
+                           : library_object("copy.deepcopy")(items, py::handle(memo));
+  });
 }
 
 // No handler of the job's may take this for an error that a list would raise too.
@@ -303,7 +317,10 @@ py::object iterator_over(std::unique_ptr<RecordStream> stream) {
 }
 
 std::vector<PyType_Slot> Table::slots() {
-  return {slot<iterate_table>(Py_tp_iter),
+  static std::array methods = {method<copy_table>("__copy__", METH_NOARGS),
+                               method<copy_table>("__deepcopy__", METH_O), PyMethodDef{}};
+  return {{Py_tp_methods, methods.data()},
+          slot<iterate_table>(Py_tp_iter),
           slot<table_length>(Py_sq_length),
           slot<table_item>(Py_sq_item),
           slot<table_subscript>(Py_mp_subscript),

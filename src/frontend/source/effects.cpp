@@ -97,6 +97,13 @@ bool may_be_property(const Node& binding) {
   return value != nullptr && value->kind == Syntax::kCall && value->at("func").is_name("property");
 }
 
+bool may_have_setter(const Node* binding) {
+  const Nodes decorators = binding->list("decorator_list");
+  return may_be_property(*binding) &&
+         !(decorators.size() == 1 && is_among(last_name(*decorators[0]),
+                                              "property cached_property staticmethod classmethod"));
+}
+
 // Names are told apart by their spelling alone, so one is harmless if all that it names is.
 class Effects {
  public:
@@ -331,8 +338,7 @@ class Effects {
     if (attribute.word("ctx") != "Load") {
       if (attribute.parent->kind == Syntax::kAugAssign || attribute.word("ctx") != "Store" ||
           bindings_.contains("__set__") ||
-          std::ranges::any_of(bindings_for(attribute),
-                              [](auto* each) { return may_be_property(*each); })) {
+          std::ranges::any_of(bindings_for(attribute), may_have_setter)) {
         return false;
       }
       const Node& owner = attribute.at("value");
