@@ -406,6 +406,18 @@ def test_a_returned_view_follows_its_returned_graph(txns, kind):
     assert changed(txns.run(job)) == changed(job([]))
 
 
+def test_a_returned_graph_keeps_attributes_with_the_names_of_caches(txns):
+    nx = pytest.importorskip("networkx")
+
+    def job(rows):
+        graph = nx.path_graph(2)
+        graph._id, graph._cache = 7, len(graph.edges)
+        return graph
+
+    graph = txns.run(job)
+    assert (graph._id, graph._cache) == (7, 1)
+
+
 def test_a_view_with_a_filter_of_the_job_comes_back_only_alone(txns):
     nx = pytest.importorskip("networkx")
 

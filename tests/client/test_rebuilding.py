@@ -203,7 +203,42 @@ class Key:
 {more}"""
 
 
+def card(arguments):
+    return f"""
+@dataclasses.dataclass
+class Key:
+    number: int
+    name: str
+    bucket: int
+    def __hash__(self): return self.number
+def make(name): n = 4 * 10**15 + len(name); return Key({arguments})"""
+
+
+def of_numbers(init):
+    """Its name is no attribute."""
+    return key_class(f"self.x = len(name); {init}", more="    name = 'web'")
+
+
 FOUND_KEYS = {
+    "own_method_named_hash": key_class(
+        "self.name = name; self.kept = self.hash(); self.shard = hash(len(name))",
+        more="    def hash(self): return zlib.crc32(self.name.encode()) << 20",
+    ),
+    "own_function_named_hash": key_class(
+        "self.name = name; self.kept = hash(name)",
+        more="def hash(text): return zlib.crc32(text.encode()) << 20",
+    ),
+    "id_before_a_hash": card("n, name, hash(n) % 16"),
+    "id_after_a_hash": card("bucket=3 & hash(n), name=name, number=n"),
+    "id_before_a_choice": card("n or 1, name, abs(1 + hash(n) % 4) if hash(n) else 0"),
+    "lazy_by_getattr": key_class(
+        "self.name = name",
+        "getattr(self, '_h', None) or self.keep()",
+        more="    def keep(self): h = hash(self.name); setattr(self, '_h', h); return h",
+    ),
+    "lazy_in_its_dict": key_class(
+        "self.name = name", "self.__dict__.setdefault('_h', hash(self.name))"
+    ),
     "masked": key_class("self.name, self.kept = name, hash(name) & 0xFFFFFFFF"),
     "bucket": key_class("self.kept = hash(name) % 1021; self.name = name"),
     "mixed": key_class("self.name = name; h = hash(name) ^ hash('x'); self.kept = h"),
@@ -238,6 +273,11 @@ class Key(tuple):
     def __hash__(self): return self.kept""",
 }
 LOST_KEYS = {
+    "hash_before_an_id": card("1 ^ hash(name), name, n"),
+    "hash_after_an_id": card("bucket=n, name=name, number=-hash(name) if n else 0"),
+    "with_its_class": of_numbers("self.kept = hash((self.__class__.__name__, self.x))"),
+    "with_a_constant": of_numbers("key = ('route', self.x); self.kept = hash(key)"),
+    "with_none": of_numbers("self.y = None; self.kept = -hash((self.x, self.y))"),
     "registered": key_class("self.name = name; self.kept = -hash(name); ALL.append(name)"),
     "counted": key_class(
         "self.name = name; self.kept = -hash(name); Key.count += 1", more="    count = 0"
@@ -311,8 +351,8 @@ def test_a_result_with_a_recipe_of_another_library_module(txns, notebook, form):
         pytest.skip("paths are no longer built by __new__")
     kind, given, shown = OF_THE_LIBRARY[form]
     notebook.run(f"allow_any_library()\nimport json, pathlib, random, urllib.parse\n{kind}")
-    notebook.run(f"def job(rows): x = Own({given}); x.tag = [1]; return x")
-    notebook.run(f"def show(x): return type(x), {shown}, x.tag")
+    notebook.run(f"def job(rows): x = Own({given}); x.tag = x._id = [1]; return x")
+    notebook.run(f"def show(x): return type(x), {shown}, x.tag, x._id")
     names = notebook.module
     assert names.show(txns.run(names.job)) == names.show(names.job([]))
 

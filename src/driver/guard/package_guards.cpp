@@ -42,7 +42,8 @@ def discards_draw(frame):
     if place == ("sklearn.svm._base", "fit"):
         return frame.f_locals["self"].probability in (False, "deprecated")
     if place == ("sklearn.svm._base", "_fit_liblinear"):
-        return (frame.f_locals["penalty"], frame.f_locals["dual"]) == ("l2", False)
+        options = [frame.f_locals[name] for name in ("penalty", "dual", "multi_class")]
+        return options == ["l2", False, "ovr"]
     return False
 
 class Lock:

@@ -21,7 +21,7 @@ from .members import is_generated, set_state, state_of
 HashSource = str | tuple[str, ...] | int
 _SMALL_BITS = 32  # The hash of a text has more, all but once in 2 ** 31.
 _MOST_SOURCES = 200  # A large id is tried against all of them.
-_HASHING = frozenset(["hash", "__hash__"])
+_OF_TEXTS = frozenset("__class__ __name__ __qualname__ bytes chr format hex repr str type".split())
 _SETTERS = frozenset(["__dict__", "__setattr__", "setattr", "vars"])
 _WITHOUT_EFFECTS = frozenset(
     """TypeError ValueError abs all any bool bytes enumerate float frozenset hash int isinstance len
@@ -83,17 +83,72 @@ def _names_in(functions: Iterable[Any]) -> set[str]:
     return {name for function in functions for name in _names_of(function.__code__)}
 
 
+def _texts_in(functions: Iterable[Any]) -> set[str]:
+    """The constants that are no sentences."""
+    found = [each for f in functions for code in _codes_in(f.__code__) for each in code.co_consts]
+    for each in found:  # It grows meanwhile.
+        found += each if type(each) in (tuple, frozenset) else ()
+    texts = (repr(each) if type(each) is bytes else each for each in found)
+    return {each for each in texts if type(each) is str and " " not in each.strip()}
+
+
+def _hashing_names(function: Any) -> set[str]:
+    """Those by which it asks Python for a hash. The analyst may have a `hash` of their own."""
+    names = _names_of(function.__code__)
+    steps = (step for code in _codes_in(function.__code__) for step in dis.get_instructions(code))
+    is_built_in = "hash" in names and (
+        "builtins" in names
+        or inspect.isbuiltin(function.__globals__.get("hash", len))
+        and any((step.opname, step.argval) == ("LOAD_GLOBAL", "hash") for step in steps)
+    )
+    return names & {"__hash__", "hash" * is_built_in}
+
+
+def _depths_after(steps: list[Any]) -> list[int]:
+    """Of the stack. They are right only relative to others in the same expression."""
+    depths, depth, at_targets = [], 0, dict[int, int]()
+    for step in steps:
+        depth = at_targets.get(step.offset, depth)
+        if step.opcode in dis.hasjrel:
+            at_targets[step.argval] = depth + dis.stack_effect(step.opcode, step.arg, jump=True)
+        depths.append(depth := depth + dis.stack_effect(step.opcode, step.arg, jump=False))
+    return depths
+
+
+def _argument_of(function: Any, steps: list[Any], call: int, first: int, below: int) -> int | str:
+    """The number or keyword of the argument that takes what a step has loaded, or else "*".
+    The step may have put it `below` another value."""
+    if steps[call].opname not in ("CALL", "CALL_KW"):
+        return "*"
+    depths, last, keywords = (
+        _depths_after(steps),
+        call - (steps[call - 1].opname == "PRECALL"),
+        (),
+    )
+    if steps[call].opname == "CALL_KW" or steps[last - 1].opname == "KW_NAMES":
+        keywords = function.__code__.co_consts[steps[last := last - 1].arg]
+    depths[first] -= below
+    others = "JUMP", "NOP", "NOT_TAKEN", "POP"  # They leave no value of their own.
+    tops = (depths[n] for n in range(first, last) if not steps[n].opname.startswith(others))
+    number = min((top - depths[call] - 2 for top in tops if top >= depths[call] + 2), default=-1)
+    places = [*range(steps[call].arg - len(keywords)), *keywords]
+    return places[number] if 0 <= number < len(places) else "*"
+
+
 def _given_a_hash(kind: type, function: Any) -> set[str]:
-    """The attributes in which it may store a hash, and the globals to which it may pass one.
-    A value is worked out before its target is stored, and stands after it in the source."""
-    if _HASHING.isdisjoint(_names_in(reached := _reached(kind, [function]))):
+    """The attributes in which it may store a hash, and the globals to which it may pass one, also
+    with the argument, as "Key 0". A value is worked out before its target is stored, and stands
+    after it in the source."""
+    if not (askers := set(filter(_hashing_names, reached := _reached(kind, [function])))):
         return set()
-    hashing = _HASHING | {f.__name__ for f in reached if _HASHING & _names_in(_reached(kind, [f]))}
+    helpers = {f.__name__ for f in reached if not askers.isdisjoint(_reached(kind, [f]))}
+    hashing = helpers | _hashing_names(function)
+    has_member = "hash" in helpers or "builtins" in function.__code__.co_names
     sets_by_text = not _SETTERS.isdisjoint(function.__code__.co_names)
     found, variables = {function.__name__}, set[str]()  # It may be a cached property.
-    hashes: list[Any] = []  # Where each stands.
+    hashes: dict[Any, list[tuple[int, int]]] = {}  # Where each stands, and how it is loaded.
     others: list[tuple[Any, str]] = []
-    for step in dis.get_instructions(function):
+    for number, step in enumerate(steps := list(dis.get_instructions(function))):
         operation, given = step.opname, step.argval
         line, last_line, column, last_column = (n or 0 for n in step.positions or [0] * 4)
         start, end = (line, column), (last_line, last_column)
@@ -109,12 +164,22 @@ def _given_a_hash(kind: type, function: Any) -> set[str]:
         elif operation.startswith("CALL") or operation == "STORE_SUBSCR":
             if inside := [place for place in later if place <= end or "STORE" in operation]:
                 found.update(name for place, name in others if start <= place <= max(inside))
+                found.update(
+                    f"{name} {_argument_of(function, steps, number, *load)}"
+                    for place, name in others
+                    if place == start
+                    for each in inside
+                    for load in hashes[each]
+                )
         is_text = operation in ("LOAD_CONST", "KW_NAMES") and not inspect.iscode(step.argval)
-        is_attribute = "ATTR" in operation and names == ["hash"] and not hasattr(kind, "hash")
+        is_attribute = (
+            operation.endswith(("ATTR", "METHOD")) and names == ["hash"] and not has_member
+        )
         if not (
             is_text or is_attribute or (variables if is_variable else hashing).isdisjoint(names)
         ):
-            hashes.append(start)
+            belows = [n for n, name in enumerate(names[::-1]) if is_variable and name in variables]
+            hashes[start] = [(number, below) for below in belows or [0]]
         elif operation == "LOAD_GLOBAL" or "cls" in names or is_text and sets_by_text:
             others += [(start, kind.__name__ if name == "cls" else name) for name in names]
     return found
@@ -126,10 +191,15 @@ class _Hashing:
     def __init__(self, kind: type) -> None:
         members = [member for base in kind.__mro__ for member in vars(base).values()]
         written = (each for each in _functions_among(members) if not is_generated(each))
-        self.read = _names_in(_reached(kind, [kind.__hash__]))
+        readers = _reached(kind, [kind.__hash__])
+        self.read = _names_in(readers) | _texts_in(readers)
         self.compared = _names_in(_reached(kind, [kind.__eq__]))
-        self.given = {name for each in written for name in _given_a_hash(kind, each)}
+        given = {each: _given_a_hash(kind, each) for each in written}
+        self.given = {name for names in given.values() for name in names}
         self.kept = {n for n in self.read & self.given if not callable(getattr(kind, n, None))}
+        givers = _reached(kind, (each for each in given if given[each] & self.kept))
+        self.texts = _texts_in(givers) | _names_in(givers) & _OF_TEXTS
+        self.texts |= {v for each in givers for v in _meanings(kind, each) if type(v) is str}
         steps = {(step.opname, step.argval) for step in dis.get_instructions(kind.__hash__)}
         self.may_keep = bool(self.kept) or ("LOAD_GLOBAL", "hash") not in steps
         makers = _methods(kind, "__new__", "__init__", "__post_init__", "__setattr__", "__hash__")
@@ -200,11 +270,17 @@ def _hash_sources(names: list[str]) -> Iterator[HashSource]:
             yield from choose(names, count)
 
 
+def _maker_of(kind: Any) -> tuple[Any, tuple[str, ...]]:
+    """With its parameters."""
+    maker = kind.__init__ if inspect.isfunction(kind.__init__) else kind.__new__
+    code = getattr(maker, "__code__", None)
+    return maker, code.co_varnames[1 : code.co_argcount] if code else ()
+
+
 def _remade_state(value: Any, state: dict[str, Any], way: int) -> dict[str, Any]:
     """That of a new object, from the items, the attributes' names or their order."""
     kind = type(value)
-    maker: Any = kind.__init__ if inspect.isfunction(kind.__init__) else kind.__new__
-    wanted = maker.__code__.co_varnames[1 : maker.__code__.co_argcount]
+    maker, wanted = _maker_of(kind)
     others = {n.lstrip("_"): part for n, part in state.items() if n not in hashed_attributes(kind)}
     if way == 0:
         arguments = tuple(others[name] for name in wanted)
@@ -259,17 +335,27 @@ class LostHashes:
 
     def __init__(self, definitions: list[Any]) -> None:
         self._definitions = definitions
+        self._given_no_hash: Any = functools.cache(self._parameters_without_hash)
 
     @functools.cached_property
     def _given(self) -> set[str]:
         return {n for f in _functions_among(self._definitions) for n in _given_a_hash(object, f)}
+
+    def _parameters_without_hash(self, kind: type) -> set[str]:
+        """The constructor's parameters, if the hashes are all seen to go to others."""
+        places = {name.partition(f"{kind.__name__} ")[2] for name in self._given} - {""}
+        listed = enumerate(_maker_of(kind)[1]) if places and "*" not in places else ()
+        return {name for number, name in listed if places.isdisjoint((str(number), name))}
 
     def is_among_items(self, value: Any) -> bool:
         """For a tuple, which cannot be given another."""
         if not isinstance(value, tuple) or not keeps_hash(kind := type(value)):
             return False
         items = list(tuple.__iter__(value))
-        large = [each for each in items if type(each) is int and each.bit_length() > _SMALL_BITS]
+        plain = self._given_no_hash(kind)
+        fields = itertools.zip_longest(getattr(kind, "_fields", ()), items)
+        whole = [each for name, each in fields if type(each) is int and name not in plain]
+        large = [each for each in whole if each.bit_length() > _SMALL_BITS]
         if not large or _is_numeric(items) or value.__hash__() not in large:
             return False
         return "__new__" in _hashing_of(kind).given or kind.__name__ in self._given
@@ -280,12 +366,16 @@ class LostHashes:
         hashing, state = _hashing_of(kind), dict(state_of(value))
         whole = {name: part for name, part in state.items() if type(part) is int}
         held = [value] if isinstance(value, str | bytes | tuple | frozenset | dict | list) else []
-        if not whole or all(map(_is_numeric, [*state.values(), *held])):
+        has_none = any(part is None for part in state.values())  # Its hash may be its address.
+        is_large = any(whole[n].bit_length() > _SMALL_BITS for n in whole.keys() & hashing.kept)
+        has_more = hashing.texts - state.keys() or has_none and is_large
+        if not whole or not has_more and all(map(_is_numeric, [*state.values(), *held])):
             return []
         lost = whole.keys() & hashing.read
         if hashing.kept or kind.__name__ not in self._given:
             lost &= hashing.kept or self._given
         else:  # Some argument is a hash, but hardly the small number by which it is compared.
+            lost -= {n for n in lost - self._given if n.lstrip("_") in self._given_no_hash(kind)}
             lost -= {n for n in lost & hashing.compared if whole[n].bit_length() <= _SMALL_BITS}
         # An id is its own hash everywhere.
         lost -= {a for a, b in itertools.permutations(whole, 2) if whole[a] == hash(whole[b])}

@@ -3,6 +3,7 @@
 import contextlib
 import enum
 import functools
+import sys
 import types
 from collections.abc import Iterable
 from typing import Any
@@ -156,11 +157,20 @@ def state_of(value: Any) -> list[Any]:
     ]
 
 
+def _is_note(kind: type, name: str, part: Any) -> bool:
+    if name in ("_cacher", "_is_copy", "_item_cache"):
+        return hasattr(kind, "_internal_names_set")  # It is a frame or a series.
+    owner = next((base for base in kind.__mro__ if name in vars(base)), None)
+    home, member = str(owner and owner.__module__).partition(".")[0], getattr(kind, name, None)
+    if home not in _BASES and home not in sys.stdlib_module_names:
+        return name == "__networkx_cache__"
+    return hasattr(type(member), "__get__") and (callable(part) or not callable(member))
+
+
 def own_members(value: Any) -> dict[str, Any]:
-    """Without those that only remember what a property has given."""
+    """Without those in which a package or the library only remembers what it has worked out."""
     members = getattr(value, "__dict__", {}).items()
-    is_cached = [hasattr(type(getattr(type(value), n, None)), "__get__") for n, _ in members]
-    return {n: v for (n, v), cached in zip(members, is_cached) if not cached and n not in NOTES}
+    return {name: part for name, part in members if not _is_note(type(value), name, part)}
 
 
 def base_in_package(kind: type) -> Any:
