@@ -224,9 +224,10 @@ class _Finder:
         if module == "_chunkwise" and name in _BUILDERS:
             return getattr(self, name)
         if (found := _find(module, name, self.definitions)) is None:
+            own = "named tuples and dataclasses" if module == "job" else "classes"  # Of a Source.
             raise Refused(
                 f"the job's result holds a {module}.{name}, which the client does not rebuild; "
-                "return plain data, arrays, frames, or objects of the job's own classes"
+                f"return plain data, arrays, frames, or objects of the job's own {own}"
             )
         for base in found.__mro__[1:] if isinstance(found, type) else ():
             # It could be made as that is. The bases of scikit-learn's estimators keep no state.

@@ -46,6 +46,18 @@ def test_a_local_dataclass_keeps_its_equality(txns, options):
     assert (dataclasses.replace(first, n=-1) in ours) == options.get("eq", True)
 
 
+@pytest.mark.parametrize("head", ["class Pair(typing.NamedTuple)", "@dataclass\nclass Pair"])
+def test_a_source_returns_its_own_named_tuples_and_dataclasses(txns, head):
+    text = f"import typing\nfrom dataclasses import dataclass\n{head}:\n a: int\n b: str = 'b'\n"
+    first, second = txns.run(chunkwise.Source(text + "def job(_): return Pair(1), Pair(1)", "job"))
+    assert (repr(first), first.a, first) == ("Pair(a=1, b='b')", 1, second)
+
+
+def test_another_class_of_a_source_is_refused(txns):
+    with pytest.raises(chunkwise.Refused, match="job.Own.*own named tuples and dataclasses"):
+        txns.run(chunkwise.Source("class Own: pass\ndef job(_): return Own()", "job"))
+
+
 def test_a_local_class_with_its_own_equality_is_refused(txns):
     def job(rows):
         class Visit(collections.namedtuple("Visit", "name")):

@@ -16,6 +16,25 @@ def test_case(notebook, outcome, cells):
     cases.check(notebook, outcome, cells)
 
 
+@pytest.mark.parametrize(
+    "call",
+    [
+        r"csv.writer(text, lineterminator='\n').writerow(['a\rb'])",
+        r"csv.DictWriter(text, 'a', lineterminator='\n').writerows([{'a': 'a\rb'}])",
+    ],
+)
+def test_csv_with_another_line_break(notebook, call):
+    """Later releases of 3.11 quote it too."""
+    notebook.run(
+        f"import csv, io\ndef job(_): text = io.StringIO(); {call}; return text.getvalue()"
+    )
+    if '"' in notebook.module.job([]):
+        with notebook.refused_if_bare("csv's quoting"):
+            notebook.compare()
+    else:
+        notebook.compare()
+
+
 def test_ipython_shows_a_jobs_exception(txns, capsys, monkeypatch, tmp_path):
     from IPython.core.interactiveshell import InteractiveShell
 

@@ -209,7 +209,10 @@ py::object stand_in(py::handle object) {
     const py::object name = object.attr("__name__");
     const py::object home =
         py::module_::import("sys").attr("modules").attr("get")(object.attr("__module__"));
-    if (!is_local(object) && py::getattr(home, name, object).is(object) &&
+    // The Python client has never run a Source, which it sends as this module.
+    const bool is_of_source =
+        from_support("hidden_names") && text_of(object.attr("__module__")) == "job";
+    if (!is_local(object) && !is_of_source && py::getattr(home, name, object).is(object) &&
         py::hasattr(home, name)) {
       return py::reinterpret_borrow<py::object>(Py_NotImplemented);
     }
