@@ -603,3 +603,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-569: Restored tables escaped their maker's quota](hole-569-restored-tables-escaped-their-makers-quota.md)
 - [wrong-570: Of two shares of a load with one key, either record won](wrong-570-shares-of-a-load-with-one-key.md)
 - [promise-400: An append at an old tag is refused though only other keys have changed](promise-400-append-at-an-old-tag.md)
+- [hang-609: Arrow's threads crashed or hung a job](hang-609-arrows-threads.md)
+- [promise-414: A package's warnings in a split loop were lost](promise-414-warnings-of-split-loops.md)
+- [promise-605: Stable ids were taken for hashes](promise-605-ids-were-taken-for-hashes.md)
+- [promise-608: An unseeded Crammer-Singer fit was answered](promise-608-an-unseeded-crammer-singer-fit.md)
+- [promise-610: A Source could not return its own named tuple](promise-610-named-tuples-of-a-source.md)
+- [wrong-606: Hashes of constants, and lazy ones, were copied](wrong-606-hashes-of-constants-and-lazy-ones.md)
+- [wrong-607: Attributes with the names of caches vanished](wrong-607-attributes-named-like-caches.md)

@@ -10,7 +10,10 @@
 
 Comparing all data with the cluster's was rejected: ordinary use of eight packages changed six caches and counters, and other data depends on the machine. Asking a fresh interpreter about every difference took 178 s, mostly for enums, so the plain cases are ruled out first.
 
-Still open: data that starts as no literal or is in an object, and edits where only one side has a `RECORD`.
+A second attempt added constants that start as `None`, empty, a Decimal or the like, new entries of tables, setters of any name, and the attributes of simple objects. A table that has grown counts only if the package never does more than read it.
+Counting every private `None` added 2 s to a first job, so one counts only if it has a setter.
+
+Still open: data that is computed at import, holds objects or is also changed by the package, which cannot be told from a cache or from what depends on the machine. So are edits where only one side has a `RECORD`: there a vendor's patches would be refused too.
 
 **Test.** `test_a_packages_settings_are_told_from_its_own_state` and its neighbours in `tests/client/test_package_jobs.py`, and `test_nodes_whose_environments_differ_do_not_mix`.
 

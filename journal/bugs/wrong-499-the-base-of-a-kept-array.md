@@ -1,11 +1,15 @@
 # wrong-499: A slice that a loop keeps has no base
 
-**Found by** an independent tester (a model). It is open.
+**Found by** an independent tester (a model).
 
-**How it showed.** `kept[-1].base is None` was true for slices that a split loop had kept.
+**How it showed.** `kept[-1].base is None` was true for slices that a split loop had kept. A sent array of over 16 MiB did not own its memory.
 
-**Cause.** A piece sends a contiguous view as a copy, without the array that it is part of.
+**Cause.** A piece sends a contiguous view as a copy, and pickle makes a large array a view of its bytes.
 
-**Not tried.** Sending that array too would cost its size for each slice. Running such loops in order if the job says `base` would also hit every job with a column of that name.
+**Fix.** Once a kept array has reached the driver, `base`, `flags`, `resize` and `__sizeof__` are tripwires. Looking for the word `base` would also have hit columns of that name. A large array now follows its pickle, and is copied from there.
 
-**Test.** `test_a_slice_that_a_loop_keeps_has_its_base`, an expected failure.
+Still open: a small view of a large sent array. Sending its base could pass the limit on parameters, which would refuse jobs that work.
+
+**Test.** `test_an_array_that_a_loop_keeps_has_its_base` and `test_large_arrays_that_are_sent_own_their_memory`. `test_a_small_view_has_its_large_base` is an expected failure.
+
+**Cost.** A job that trips runs again, as plain Python.

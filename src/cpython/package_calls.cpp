@@ -25,6 +25,7 @@ struct State {
   py::handle number_types;  // Their names, by class.
   py::handle constants;     // By address.
   py::handle array_type;
+  py::handle warnings;
   bool has_values = false;  // Something of a package's has been given a Value.
   bool is_in_step = false;
   bool is_spoiled = false;
@@ -177,6 +178,7 @@ void load_listed_calls() {
   state.module.attr("leave_to_driver") = py::cpp_function(leave_to_driver);
   state.names = for_ever(state.module.attr("NAMES"));
   state.number_types = for_ever(state.module.attr("NUMBER_TYPES"));
+  state.warnings = for_ever(state.module.attr("HEARD"));
   state.constants = for_ever(py::dict());
   if (py::len(state.number_types) > 0) state.array_type = for_ever(library_object("numpy.ndarray"));
   if (state.array_type) watch_nans_of_numpy();
@@ -256,6 +258,15 @@ PyObject* apply_to_package(const Step& step, std::span<PyObject* const> argument
     return nullptr;
   }
   return result.release().ptr();
+}
+
+std::vector<std::string> take_warnings() {
+  std::vector<std::string> warnings;
+  if (!state.warnings || py::len(state.warnings) == 0) return warnings;
+  for (const py::handle warning : state.module.attr("take_warnings")()) {
+    warnings.push_back(warning.cast<std::string>());
+  }
+  return warnings;
 }
 
 bool spoil_package_step() {

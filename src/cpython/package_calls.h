@@ -36,6 +36,10 @@ bool involves_package(const Step& step, std::span<PyObject* const> arguments);
 PyObject* apply_to_package(const Step& step, std::span<PyObject* const> arguments,
                            const Definitions& definitions, bool is_in_piece);
 
+// Those that a worker has heard since the last call, as package_support/listed_calls.py writes
+// them.
+std::vector<std::string> take_warnings();
+
 // For the guards. True if a piece's step is under way, which is then left to the driver.
 bool spoil_package_step();
 

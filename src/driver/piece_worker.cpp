@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "codegen/native_engine.h"
 #include "cpython/decimal_context.h"
+#include "cpython/package_calls.h"
 #include "cpython/python_engine.h"
 #include "driver/guard/client_python.h"
 #include "driver/guard/new_characters.h"
@@ -96,8 +97,8 @@ class LoadedProgram {
 
   PartialResult run(const Piece& piece, RecordSource& source, RunWriter* writer, Keeping keeping) {
     keeping.name ^= name_;
-    PartialResult result =
-        run_piece(program_, arguments_, {native_.get(), python_}, piece, source, writer, keeping);
+    PartialResult result = run_piece(program_, arguments_, {native_.get(), python_, take_warnings},
+                                     piece, source, writer, keeping);
     result.costs.python_records = python_.take_records_run();
     if (native_) NativeCode::add_costs(*native_, result.costs);
     return result;

@@ -91,6 +91,11 @@ Link span_of(std::span<const Link> chain) {
     if (!whole.first_key.bound()) whole.first_key = link.first_key;
     whole.records += link.records;
     whole.native_records += link.native_records;
+    for (const std::string& warning : link.warnings) {
+      constexpr size_t kMostWarnings = 100;
+      if (whole.warnings.size() < kMostWarnings && std::ranges::count(whole.warnings, warning) == 0)
+        whole.warnings.push_back(warning);
+    }
   }
   return whole;
 }

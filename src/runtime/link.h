@@ -114,10 +114,11 @@ struct Link {
   Value first_key;  // The first record's leading key, if the program has per-key state.
   std::vector<Value> carry_in;
   std::vector<Value> carry_out;
-  Windows windows;               // Of `carry_out`, or none.
-  std::vector<CallTable> calls;  // By sink.
-  std::vector<WrittenRun> runs;  // The calls that became rows.
-  uint64_t condensed = 1;        // How many links it stands for (runtime/rough_links.h).
+  Windows windows;                    // Of `carry_out`, or none.
+  std::vector<CallTable> calls;       // By sink.
+  std::vector<WrittenRun> runs;       // The calls that became rows.
+  uint64_t condensed = 1;             // How many links it stands for (runtime/rough_links.h).
+  std::vector<std::string> warnings;  // Distinct ones that packages gave (cpython/package_calls.h).
 
   // An empty link hands on whatever carry it is given.
   bool empty() const { return records == 0 && end < LinkEnd::kClosed; }
@@ -125,7 +126,7 @@ struct Link {
   bool rough() const;
 
   CW_FIELDS(interval, end, stop, records, native_records, first_key, carry_in, carry_out, windows,
-            calls, runs, condensed)
+            calls, runs, condensed, warnings)
 };
 
 struct FoldFailure {

@@ -277,6 +277,7 @@ class PieceRunner {
   // The engine has been started. The link ends in a stop where the engine was blocked.
   std::optional<Link> try_engine(Engine& engine, const std::optional<Key>& until, uint64_t limit) {
     streams_.clear();
+    engines_.take_warnings();  // They are of records that were given up.
     const Progress progress = feed(&engine, until, limit, page_.has_value());
     if (progress.blocked) streams_.clear();
     streaming_ = false;
@@ -292,13 +293,17 @@ class PieceRunner {
     const bool is_spoiled =
         progress.blocked || (ends_group(link.interval) && !engine.close_group());
     if (is_spoiled && link.records == 0) return idle_link(progress.end, LinkEnd::kOpen);
-    if (is_spoiled) streams_.clear();
+    if (is_spoiled) {
+      streams_.clear();
+      engines_.take_warnings();
+    }
     if (is_spoiled && (!engine.start(carry_) || feed(&engine, link.interval.end, limit).blocked)) {
       return std::nullopt;
     }
     std::optional<Stretch> stretch = take(engine);
     if (!stretch) return std::nullopt;
     link.calls = std::move(stretch->calls);
+    link.warnings = engines_.take_warnings();
     if (rows_) link.runs = rows_->finish(link.calls, *writer_);
     link.carry_out = std::move(stretch->carry);
     records_read_ += link.records;

@@ -11,6 +11,8 @@ namespace chunkwise {
 struct Engines {
   Engine* native = nullptr;  // Null if the program did not compile.
   Engine& python;            // Takes what the native one cannot; what it cannot is a stop.
+  // Those that packages have given since the last call.
+  std::vector<std::string> (*take_warnings)() = [] { return std::vector<std::string>(); };
 };
 
 // `writer` may be null if the round has no outputs.

@@ -258,6 +258,11 @@ Error Nursery::Child::cause_of(int status) const {
     return {ErrorCode::kRefused, "node {} runs no jobs, because it cannot set up their sandbox: {}",
             node, words};
   }
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kExitArrowThread) {
+    return {ErrorCode::kRefused,
+            "a job may not start processes or threads, as Arrow does here; pass use_threads=False, "
+            "or make that table in the client"};
+  }
   if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoMemoryExplained) {
     return {ErrorCode::kOutOfMemory, "{}", words};
   }

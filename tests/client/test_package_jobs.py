@@ -3,6 +3,7 @@ bit, or is refused in the words before its title. It is skipped if a package is 
 
 import base64
 import collections
+import contextlib
 import hashlib
 import io
 import os
@@ -261,6 +262,15 @@ def test_an_unseeded_draw_in_c_is_refused(txns):
     assert seeded == compute.random(2, initializer=1).to_pylist()
 
 
+@pytest.mark.skipif(sys.base_prefix == "/usr", reason="only a runner sees threads start in C")
+def test_a_thread_of_arrow_is_refused(txns):
+    csv = pytest.importorskip("pyarrow.csv")
+    with pytest.raises(chunkwise.Refused, match="may not"):
+        txns.submit(
+            lambda rows: csv.open_csv(io.BytesIO(b"a\n1")).schema.names, timeout=60
+        ).result()
+
+
 def test_an_index_can_be_shown(txns):
     pd = pytest.importorskip("pandas")
     assert txns.run(lambda rows: str(pd.Index([1, 2]))) == str(pd.Index([1, 2]))
@@ -342,8 +352,33 @@ def test_changed_data_that_only_the_package_names_is_refused(txns, monkeypatch):
 
 
 FEES = """
-import types
+import dataclasses, decimal, os, types
 RATE = 2
+CAP = None
+SKIP = []
+STRICT = True
+FLOOR = decimal.Decimal("0.5") * 2
+ZONE = os.sep * 2
+seen = []
+known = {}
+first = None
+@dataclasses.dataclass
+class Plan:
+    days: int = 30
+plan = Plan()
+class Policy:
+    def __init__(self, level):
+        self.level = level
+        self.uses = 0
+    def use(self):
+        self.uses += 1
+policy = Policy(1)
+def disable_checks():
+    global STRICT
+    STRICT = False
+def cap_at(most):
+    global CAP
+    CAP = most
 LIMITS = {"web": 1}
 calls = 0
 is_ready = False
@@ -354,9 +389,12 @@ def set_rate(rate):
 def configure(**limits):
     LIMITS.update(limits)
 def fee():
-    global calls, is_ready
+    global calls, first, is_ready
     calls, is_ready = calls + 1, True
-    return RATE * LIMITS["web"] + options.extra
+    first, notes = first or 1, known
+    notes[len(notes)] = seen.append(policy.use())
+    settings = CAP, len(SKIP), STRICT, FLOOR, ZONE, plan.days, policy.level, LIMITS.get("pos")
+    return RATE * LIMITS["web"] + options.extra + len(repr(settings))
 """
 USES_FEES = """
 import chunkwise, fees, sys
@@ -377,8 +415,16 @@ with chunkwise.local(nodes=1, workers=1) as db:
         ("fee()", "True"),
         ("fees.set_rate(3)", "fees.RATE was changed"),
         ("fees.configure(web=3)", "fees.LIMITS was changed"),
+        ("fees.options.extra = 1", "fees.options.extra was changed"),
+        ("fees.plan.days = 1", "fees.plan.days was changed"),
+        ("fees.policy.level = 20", "fees.policy.level was changed"),
+        ("fees.LIMITS['pos'] = 5", "fees.LIMITS was changed"),
+        ("fees.SKIP += range(10)", "fees.SKIP was changed"),
+        ("fees.FLOOR *= 10", "fees.FLOOR was changed"),
+        ("fees.cap_at(3)", "fees.CAP was changed"),
+        ("fees.disable_checks()", "fees.STRICT was changed"),
         pytest.param(
-            "fees.options.extra = 1", "True|was changed", marks=pytest.mark.known_issue("wrong-412")
+            "fees.ZONE = 'north'", "True|was changed", marks=pytest.mark.known_issue("wrong-412")
         ),
     ],
 )
@@ -430,17 +476,63 @@ def test_a_view_with_a_filter_of_the_job_comes_back_only_alone(txns):
         txns.run(job, count=2)
 
 
+@pytest.mark.parametrize("made", ["(np.arange(400) * t.x)[1:]", "np.arange(400) * t.x"])
+@pytest.mark.parametrize(
+    "asked",
+    [
+        "kept[-1].base",
+        "getattr(kept[-1], 'fl' + 'ags').owndata",
+        "kept.pop().resize(2)",
+        "np.ndarray.__sizeof__(kept[-1])",
+    ],
+)
+def test_an_array_that_a_loop_keeps_has_its_base(notebook, made, asked):
+    notebook.run("import numpy as np")
+    notebook.run(f"def job(rows): kept = [{made} for t in rows]; return {asked}")
+    job = notebook.module.job
+    assert outcome(lambda: notebook.table.run(job)) == outcome(lambda: job(notebook.rows))
+
+
 @pytest.mark.known_issue("wrong-499")
-def test_a_slice_that_a_loop_keeps_has_its_base(txns):
+def test_a_small_view_has_its_large_base(txns):
+    assert txns.run(lambda rows, view: view.base.size, view=np.zeros(3_000_000)[:9]) == 3_000_000
+
+
+def test_large_arrays_that_are_sent_own_their_memory(txns):
+    def job(rows, arrays):
+        return [(a.base is None, a.flags.owndata, a.strides, str(a[[1, -2]])) for a in arrays]
+
+    numbers = np.arange(2_200_000)
+    arrays = [numbers.reshape(-1, 2).copy("F"), numbers.astype("M8[s]")]
+    arrays = np.fromiter(arrays, object)  # They are in one pickle.
+    assert txns.run(job, arrays=arrays) == job([], arrays)
+
+
+@pytest.mark.parametrize(
+    "body, warning",
+    [
+        ("return [np.log(abs(t.id - 100)) for t in rows]", "divide by zero"),
+        ("return sum(np.float64(t.x + 1) / (t.id % 2) > 3 for t in rows)", "divide by zero"),
+        ("return sum(np.mean([t.x][: t.id % 2]) > 1 for t in rows)", "Mean of empty slice"),
+        ("with np.errstate(all='ignore'): return [np.log(t.id % 2) for t in rows]", None),
+        ("warnings.simplefilter('ignore'); return [np.log(t.id % 2) for t in rows]", None),
+        ("return next(t.id for t in rows if np.log(100 - t.id) < 3)", None),
+    ],
+)
+def test_a_packages_warning_in_a_split_loop_is_printed(notebook, capsys, body, warning):
+    notebook.run(f"import warnings, numpy as np\ndef job(rows):\n {body}")
+    for _ in range(2):
+        with warnings.catch_warnings(action="default"):
+            (job := notebook.table.submit(notebook.module.job)).result()
+        assert capsys.readouterr().out.count(f"Warning: {warning or ''}") == bool(warning)
+        assert {each["mode"] for each in job.receipt["passes"]} == {"parallel"}
+
+
+def test_a_job_that_reads_its_warnings_gets_them_all(txns):
     def job(rows):
-        kept = [(np.arange(4) * t.x)[1:] for t in rows]
-        return kept[-1].base is None
+        with contextlib.redirect_stderr(io.StringIO()) as text:
+            least = min(np.log(t.id % 50) for t in rows)
+        return least, text.getvalue().count("divide by zero")
 
-    assert txns.run(job) is False
-
-
-@pytest.mark.known_issue("promise-414")
-def test_a_packages_warning_in_a_split_loop_is_printed(txns, capsys):
     with warnings.catch_warnings(action="always"):
-        txns.run(lambda rows: [np.log(abs(t.id - 100)) for t in rows])
-    assert "divide by zero" in capsys.readouterr().out
+        assert txns.run(job) == (-np.inf, sum(row["id"] % 50 == 0 for row in ROWS))

@@ -15,6 +15,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   packages.py      names the installed packages that it needs; package_values.py pickles theirs
   package_patches.py  what differs from the installed ones, with package_edits.py
   package_data.py  tells their constants, which must be unchanged, from their caches
+  package_starts.py  what their data starts as
   foreign.py       without an environment, the plain values that stand for NumPy's and pandas'
   foreign_uses.py  decides whether they will do, along the routes of foreign_routes.py
   foreign_list.py  the operations that plain values may take, each with its condition

@@ -105,11 +105,13 @@ class Pickler(pickle.Pickler):
         self.left_out: list[Any] = []
         self._root, self._home, self._is_shared, self._arrays = value, home, is_shared, arrays
         self._met: dict[int, tuple[Any, Any]] = {}
+        self._large: list[Any] = []  # Arrays of bytes. They follow the pickle, from last to first.
         try:
             self.dump(value)
         except (pickle.PicklingError, TypeError, AttributeError, ValueError) as error:
             name = type(value).__qualname__
             raise Refused(f"a {name} cannot be sent to the cluster: {error}") from error
+        file.writelines(reversed(self._large))
         self.bytes = file.getvalue()
 
     def persistent_id(self, part: Any) -> Any:
@@ -159,12 +161,21 @@ class Pickler(pickle.Pickler):
         numpy = sys.modules.get("numpy")
         return self._of_numpy(numpy, part) if numpy else NotImplemented
 
+    def _recipe_of_owner(self, array: Any) -> Any:
+        """A large one stays out of the pickle, so that the driver copies it only once."""
+        if array.nbytes <= _SMALL_BASE_BYTES:
+            return recipe_of_array(array)
+        order, after = "F" if array.flags.fnc else "C", sum(map(len, self._large))
+        self._large.append(array.ravel(order).view("u1"))
+        place = object()
+        self._met[id(place)] = _Call(slice, -after - array.nbytes, -after or None), place
+        return "array", array.dtype, array.shape, order, place, array.flags.writeable
+
     def _of_numpy(self, numpy: Any, part: Any) -> Any:
         kind: Any = type(part)
         if kind is numpy.ndarray and part.flags.owndata and part.flags.forc:
-            # Pickle's would be a view of its bytes, which spares a large one a copy.
-            if not part.dtype.hasobject and 0 < part.nbytes <= _SMALL_BASE_BYTES:
-                return package_value, recipe_of_array(part)
+            if not part.dtype.hasobject and part.nbytes:  # Pickle's would be a view of its bytes.
+                return package_value, self._recipe_of_owner(part)
         if isinstance(part, numpy.ndarray) and kind is not numpy.ndarray:
             if kind.__reduce__ is numpy.ndarray.__reduce__ and kind is not numpy.memmap:
                 plain = plain_array(part, self._arrays)

@@ -6,6 +6,7 @@ to the driver if a call raises.
 
 import functools
 import inspect
+import json
 import sys
 import warnings
 from typing import Any
@@ -70,6 +71,8 @@ OF_FRAME_TEXT = "float_format max_columns max_colwidth max_rows min_rows width".
 # pandas' `agg` and `transform` call any method that a string names.
 BY_NAME = """all any count cummax cummin cumprod cumsum diff first idxmax idxmin last max mean
     median min nunique prod rank sem size skew std sum var""".split()
+HEARD: dict[tuple[str, type, str, int], None] = {}  # A worker's warnings, in order.
+MOST_WARNINGS = 100
 
 
 def list_names() -> dict[Any, str]:
@@ -123,11 +126,38 @@ class Unheard:
         return getattr(self._stream, name)
 
     def write(self, text: str) -> Any:
-        if sys._getframe(1).f_globals is not vars(warnings):
+        if (caller := sys._getframe(1)).f_globals is not vars(warnings):
             leave_to_driver()
-        return self._stream.write(text)
+            return self._stream.write(text)
+        if len(HEARD) < MOST_WARNINGS:
+            given = caller.f_locals["msg"]
+            HEARD[str(given.message)[:4000], given.category, given.filename, given.lineno] = None
+        return len(text)
 
 
+def take_warnings() -> list[str]:
+    taken = [json.dumps([text, c.__module__, c.__name__, *place]) for text, c, *place in HEARD]
+    HEARD.clear()
+    vars(warnings)["_filters_mutated"]()  # So that each is given again.
+    return taken
+
+
+def warn_again(taken: str) -> None:
+    """In the driver, under the job's filters. One for the job's own line is given at its loop."""
+    text, home, name, file, line = json.loads(taken)
+    category = getattr(sys.modules.get(home), name, UserWarning)
+    ignored = (kind for kind, action in np.geterr().items() if action == "ignore")
+    if text.startswith(tuple(ignored)) and " encountered " in text or not has_first_settings():
+        return
+    for module in list(sys.modules.values()):
+        if (names := getattr(module, "__dict__", {})).get("__file__") == file:
+            seen = names.setdefault("__warningregistry__", {})
+            return warnings.warn_explicit(text, category, file, line, names["__name__"], seen)
+    warnings.warn(text, category, stacklevel=2)
+
+
+# A piece has no frame of the job's, so what would be blamed on that is blamed on these.
+warnings.filterwarnings("default", module=r"(sys|_packages)\Z")
 sys.stdout, sys.stderr = Unheard(sys.stdout), Unheard(sys.stderr)
 if options := getattr(sys.modules.get("pandas._config.config"), "_global_config", None):
     options["display"] = DisplayOptions(options["display"])

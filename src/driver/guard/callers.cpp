@@ -103,6 +103,10 @@ void stop_seeing_jobs() {
   sees_jobs = false;
 }
 
+bool is_printed_output(py::handle stream) {
+  return stream.ptr() == printed_output;
+}
+
 void set_printed_output(py::handle stream) {
   printed_output = stream.ptr();
 }

@@ -45,5 +45,6 @@ void stop_seeing_jobs();
 // The stream whose text goes to the analyst's terminal, and is no part of the answer. Null between
 // jobs.
 void set_printed_output(py::handle stream);
+bool is_printed_output(py::handle stream);
 
 }  // namespace chunkwise

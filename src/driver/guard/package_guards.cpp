@@ -15,6 +15,7 @@
 #include "cpython/packages.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/tripwires.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/remote/stand_in.h"
@@ -141,6 +142,37 @@ if compute := sys.modules.get("pyarrow.compute"):
     wire(compute, "call_function", calls_unseeded, refusal)
 )";
 
+// Arrow hands its work to a pool even if that has one thread.
+constexpr const char* kArrowWithoutThreads = R"(
+import contextlib, functools, sys
+
+if "pyarrow" in sys.modules:
+    with contextlib.suppress(ImportError, AttributeError):
+        from pyarrow import pandas_compat
+
+        @functools.wraps(to_frame := pandas_compat.table_to_dataframe)
+        def to_frame_here(options, *arguments, **keywords):
+            return to_frame({**options, "use_threads": False}, *arguments, **keywords)
+
+        pandas_compat.table_to_dataframe = to_frame_here
+    with contextlib.suppress(ImportError):
+        from pyarrow._acero import Declaration
+
+        def run_here(real):
+            return lambda self, use_threads=True: real(self, False)
+
+        for name in "to_reader", "to_table":
+            set_member(Declaration, name, run_here(getattr(Declaration, name)))
+)";
+
+// Also of a class that Python would not let change.
+void set_member(py::handle kind, const char* name, py::handle value) {
+  auto* const type = reinterpret_cast<PyTypeObject*>(kind.ptr());
+  py::reinterpret_borrow<py::dict>(members_of_type(type))[name] = value;
+  PyType_Modified(type);
+}
+
+bool has_kept_array = false;
 bool is_seeding = false;
 
 // RandomState(n) seeds itself from the kernel first.
@@ -169,16 +201,13 @@ void watch_seeding(const py::object& without_seed) {
 // `jumped` makes a bit generator without a seed, and then sets its state.
 void watch_jumps() {
   for (const char* name : {"MT19937", "PCG64", "PCG64DXSM", "Philox"}) {
-    auto* const type =
-        reinterpret_cast<PyTypeObject*>(py::module_::import("numpy.random").attr(name).ptr());
-    const auto members = py::reinterpret_borrow<py::dict>(members_of_type(type));
-    const py::cpp_function jumped([real = py::object(members["jumped"])](
+    const py::object type = py::module_::import("numpy.random").attr(name);
+    const py::cpp_function jumped([real = py::object(type.attr("__dict__")["jumped"])](
                                       const py::args& arguments, const py::kwargs& keywords) {
       const Scoped seeding(is_seeding, true);
       return real(*arguments, **keywords);
     });
-    members["jumped"] = checked(PyInstanceMethod_New(jumped.ptr()));
-    PyType_Modified(type);
+    set_member(type, "jumped", checked(PyInstanceMethod_New(jumped.ptr())));
   }
 }
 
@@ -202,8 +231,12 @@ void guard_numpy() {
   py::exec(kLookups, py::dict(py::arg("EVENT") = kSeesVariablesEvent));
   watch_seeding(generators["without_seed"]);
   watch_jumps();
+  py::exec(kArrowWithoutThreads, py::dict(py::arg("set_member") = py::cpp_function(set_member)));
+  // A piece sends a copy of an array, without the one whose memory it had.
+  wire_array_owners([](PyObject*) { return has_kept_array && running() != nullptr; });
   // Each read of a held collection gives another copy, and nothing would notice a change to one.
   on_kept_array = [] {
+    has_kept_array = true;
     if (running() != nullptr && !running()->stand_ins.empty()) give_up_model(kStandIns);
   };
 }

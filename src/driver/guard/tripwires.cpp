@@ -143,7 +143,7 @@ struct WiredAttribute {
 
   static PyObject* get(PyObject* self, PyObject* object, PyObject* type) {
     const WiredAttribute& wire = NativeType<WiredAttribute>::of(self);
-    if (object == nullptr) return Py_NewRef(self);
+    if (object == nullptr && PyCallable_Check(wire.real.ptr()) == 0) return Py_NewRef(self);
     if (!succeeds([&] {
           if (wire.applies(object)) trip(wire.name, wire.sees);
         }))
@@ -276,6 +276,11 @@ void wire_weak_references() {
 }
 
 }  // namespace
+
+void wire_array_owners(bool (*applies)(PyObject*)) {
+  wire_attributes("numpy.ndarray", {"__sizeof__", "base", "flags", "resize"}, Sees::kState,
+                  applies);
+}
 
 void install_tripwires() {
   for (const char* module : {"_operator", "operator"}) {

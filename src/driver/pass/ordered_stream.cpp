@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "driver/held/held_remote.h"
+#include "driver/pass/warnings.h"
 
 namespace chunkwise {
 namespace {
@@ -144,6 +145,7 @@ void OrderedStream::turn_page() {
 
 std::vector<Link> OrderedStream::run(const RoundRequest& request) {
   std::vector<Link> links = links_of_round(program_, request, table_, receipt_());
+  give_warnings(links, receipt_().line);
   calls_made_ += calls_in(links);
   for (const Link& link : links) {
     records_read_ += link.records;

@@ -10,6 +10,7 @@
 #include "cpython/objects.h"
 #include "driver/guard/client_python.h"
 #include "driver/pass/displaced.h"
+#include "driver/pass/warnings.h"
 
 namespace chunkwise {
 namespace {
@@ -268,7 +269,9 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
   }
   serial_records_ = chain.serial_records();
   longest_key_lane_ = chain.longest_key_lane();
-  return chain.take_links();
+  links = chain.take_links();
+  give_warnings(links, receipt_.line);
+  return links;
 }
 
 // A piece's interval may be trimmed to the keys that it reads, so a seed goes to the first of them.

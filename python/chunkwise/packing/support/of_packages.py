@@ -19,7 +19,9 @@ attached = memoryview(b"")  # The driver sets it.
 def unpickle(start: int, end: int, *left_out: Any) -> Any:
     class Unpickler(pickle.Unpickler):
         def persistent_load(self, given: Any) -> Any:
-            """A value's number, the name of a function here, or the value itself."""
+            """A value's number, a part of the bytes, the name of a function here, or the value."""
+            if type(given) is slice:
+                return attached[start:end][given]
             if type(given) is int:
                 return left_out[given]
             return vars(sys.modules[__name__])[given] if type(given) is str else given
@@ -108,7 +110,8 @@ def _differs_by_itself(value: Any) -> bool:
         return value.__code__.co_filename in ("<string>", "<support>") and not hasattr(
             value, "__wrapped__"
         )
-    return value is None or type(value).__name__ == "instancemethod"
+    is_wire = type(value).__module__ == "chunkwise"
+    return value is None or is_wire or type(value).__name__ == "instancemethod"
 
 
 def compare_packages(edits: Digests, members: list[Any], unrecorded: Digests) -> str | None:
@@ -127,7 +130,7 @@ def compare_packages(edits: Digests, members: list[Any], unrecorded: Digests) ->
         owner = importlib.import_module(module) if is_foreign else sys.modules.get(module)
         found = getattr(owner, "__dict__", {})
         found = getattr(found.get(kind), "__dict__", {}) if kind else found
-        if name in found and not is_foreign and _differs_by_itself(found[name]):
+        if name in found and not (is_foreign or is_needed) and _differs_by_itself(found[name]):
             continue
         if [*mark_of_member(found[name])] != mark if name in found else is_needed:
             place = ".".join(filter(None, (module, kind, name)))

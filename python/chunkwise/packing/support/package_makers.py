@@ -105,7 +105,7 @@ def _made_array(
 ) -> Any:
     dtype = numpy.dtype(dtype)
     if not dtype.hasobject:
-        _expect(type(items) is bytes)
+        _expect(type(items) in (bytes, memoryview))
         made = numpy.ndarray(shape, dtype, items, order=order).copy(order)
     elif dtype.names:
         made = numpy.zeros(shape, dtype, order)
