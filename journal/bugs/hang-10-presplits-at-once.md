@@ -30,3 +30,4 @@ The 128 MiB to spare cover some tens of such steps at one instant. Only a refusa
 An independent tester (a model) sent 60 presplits at one moment, which took nodes of 512 MiB to between 1,394 and 1,902. So the first option replaced the last:
 each step goes inside [`WithinRoom`](hang-550-empty-wide-tables.md), and a presplit gives its ranges back when the log refuses one. The node and the log reckon the room with one function.
 Test: `Room.TheLogRefusesCutsThatTheirSendersThoughtWouldFit`.
+That made the count exact, but the steps in flight still took 843 to 949 MiB. So a node's presplits of over 64 KiB also take turns, which gave 704 to 804 in two runs. That peak is still past the setting.

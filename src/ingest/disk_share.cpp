@@ -10,6 +10,11 @@ constexpr Duration kAllowedTime = 10s;
 // A holder that hangs must not hold up writes that the others can take.
 constexpr Duration kPatience = 300ms;
 
+// No more than the log counts for it (cluster/loads.cpp), so open loads meet the log's limit first.
+uint64_t memory_of(const Segment& part) {
+  return 1000 + (part.blocks().empty() ? 0 : 6 * part.blocks().front().first_key.bytes.size());
+}
+
 }  // namespace
 
 struct DiskShares::CheckShare {
@@ -91,8 +96,18 @@ Task<> DiskShares::check_own_disk(std::string creator, bool only_deletes) {
     taken += replica->bytes();
     largest = std::max(largest, replica->bytes());
   }
+  uint64_t memory = 0;
   for (const auto& [id, part] : store_.staged()) {
-    if (is_theirs(part->label().table)) taken += part->image()->size();
+    if (!is_theirs(part->label().table)) continue;
+    taken += part->image()->size();
+    memory += memory_of(*part);
+  }
+  // The parts of a page that was refused or repeated stay for a while, and the log counts none.
+  if (memory > env_.memory().limit() / 4) {
+    throw Error(ErrorCode::kLimitExceeded,
+                "recent loads into the tables that {} has made have as many parts on {} as "
+                "node_memory_bytes has room for; try again in a few minutes, with larger pages",
+                creator, env_.address());
   }
   // A disk that hangs must not hold up writes that other nodes can store.
   auto space = co_await within(100ms, attempt(env_.disk().space()));

@@ -16,7 +16,8 @@ class DiskShares {
   // Throws kLimitExceeded if such a user made `table`, and their tables take more of one of those
   // disks than is free or leave no room for merges. If that is under a third of what is used, only
   // this node's disk counts, with kUnavailable. An administrator may always write, and deletes go
-  // on for longer, though they too take room at first.
+  // on for longer, though they too take room at first. Their staged parts also get no more than a
+  // quarter of a node's memory.
   Task<> require(TableId table, const WriteBatch& batch, std::string writer);
 
  private:

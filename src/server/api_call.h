@@ -41,6 +41,7 @@ struct ApiContext {
   std::vector<BatchId> idle_writers;
   uint64_t ranges_asked_for = 0;     // By presplits that are under way,
   uint64_t cut_bytes_asked_for = 0;  // and the bytes of their keys.
+  Semaphore large_presplits{1};
   TagCosts tag_costs{env, store};
   TaskGroup janitor;  // Cleans up after requests.
 };

@@ -44,6 +44,25 @@ def test_a_users_wide_tables_leave_room_for_others(start_cluster):
     bob.create_table("again", columns, "id")
 
 
+@pytest.mark.parametrize("repeats", [False, True])
+def test_a_users_staged_pages_stop_short_of_the_nodes_memory(start_cluster, repeats):
+    cluster = start_cluster(1, node_memory_bytes="256M", **FIXED_RANGES)
+    token = cluster.connect().users.add("bob")
+    page = [{"k": f"{number:03}".ljust(4000, "x")} for number in range(100)]
+    with chunkwise.connect(cluster.folder, token=token) as bob:
+        assert bob.create_table("own", {"k": "str"}, "k").presplit(page, 1 << 60) == 100
+    api = Api(cluster)
+    targets = (f"/v1/tables/own/stage?load=1&page={0 if repeats else n}" for n in range(40))
+    answers = (
+        api.send("POST", target, page, authorization=f"Bearer {token}") for target in targets
+    )
+    refusal = next(text for response, text in answers if response.status != 200)
+    assert (b"recent loads into" if repeats else b"in one user's share") in refusal
+    assert (
+        new_user(cluster, "ann").create_table("anns", {"k": "str"}, "k").load(page).records == 100
+    )
+
+
 def endless_job_of_bob(cluster):
     token = cluster.connect().users.add("bob")
     own = chunkwise.connect(cluster.folder, token=token).create_table("own", {"id": "int"}, "id")

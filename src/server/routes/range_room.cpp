@@ -7,6 +7,9 @@
 namespace chunkwise::routes {
 namespace {
 
+// Larger ones take turns: a step on its way through the log has many more copies than its ranges.
+constexpr uint64_t kSmallPresplitBytes = 64 << 10;
+
 std::vector<Key> spaced_evenly(std::span<const Key> cuts, uint64_t ranges) {
   std::vector<Key> kept;
   for (uint64_t index = 1; index < ranges; ++index) {
@@ -26,6 +29,11 @@ Task<bool> try_to_cut(const ApiCall& call, TableId table, const std::vector<Key>
     context.ranges_asked_for -= count;
     context.cut_bytes_asked_for -= bytes;
   };
+  std::optional<Semaphore::Permit> turn;
+  if (bytes > kSmallPresplitBytes) {
+    turn = co_await until(call.deadline(), context.large_presplits.acquire());
+    if (!turn) throw Error(ErrorCode::kUnavailable, "the node is busy with other presplits");
+  }
   ClusterClient& client = context.store.client();
   Result<Epoch> epoch =
       co_await attempt(client.presplit(table, cuts, call.deadline(), call.permit(table)));
