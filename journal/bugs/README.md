@@ -610,3 +610,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-610: A Source could not return its own named tuple](promise-610-named-tuples-of-a-source.md)
 - [wrong-606: Hashes of constants, and lazy ones, were copied](wrong-606-hashes-of-constants-and-lazy-ones.md)
 - [wrong-607: Attributes with the names of caches vanished](wrong-607-attributes-named-like-caches.md)
+- [hang-551: An open load took the log's members far past `node_memory_bytes`](hang-551-open-loads-swelled-the-log.md)
+- [hang-556: A user's repeated large changes swelled the log's history](hang-556-large-changes-swelled-the-history.md)

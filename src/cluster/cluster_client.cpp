@@ -30,6 +30,12 @@ size_t cuts_per_step(std::span<const Key> cuts) {
   return std::clamp<size_t>(kCutBytesAtOnce / longest, 1, kCutsAtOnce);
 }
 
+// The creator of the table that is to change, unless an administrator asks.
+std::string limited_creator(const Layout& layout, const ClientChange& change) {
+  const TableInfo* table = layout.table(change.table);
+  return table != nullptr && layout.users().has_quota(change.user) ? table->creator : "";
+}
+
 }  // namespace
 
 Task<CommandResult> ClusterClient::submit(Command command, Time deadline) {
@@ -67,6 +73,12 @@ ChangeAttempt ClusterClient::new_attempt() const {
 
 Task<ChangeOutcome> ClusterClient::make_change(ClientChange change, std::optional<Command> command,
                                                Time deadline) {
+  if (command && !std::holds_alternative<DropTable>(*command)) {
+    const auto* create = std::get_if<CreateTable>(&*command);
+    std::string creator =
+        create != nullptr ? create->creator : limited_creator(view_.layout(), change);
+    co_await view_.await_room_in_history(std::move(creator), deadline);
+  }
   if (!change.attempt.id) change.attempt = new_attempt();
   MakeChange make{std::move(change),
                   command ? encode_command(within_room(std::move(*command))) : Bytes()};
@@ -115,6 +127,7 @@ CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::stri
 Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,
                                             std::vector<Key> cuts, std::string creator,
                                             DraftId draft) {
+  co_await view_.await_room_in_history(creator, deadline);
   CreateTable create = plan_table(std::move(name), std::move(schema), std::move(creator), draft);
   create.cuts = checked_cuts(std::move(cuts));
   create.holders = choose_holders(create.cuts.size() + 1);

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -106,6 +107,11 @@ class ClusterView {
   // Those that would if just these nodes were down.
   std::vector<const Range*> ranges_without_majority(const std::set<NodeId>& down) const;
 
+  // The log keeps each change to the layout until it is trimmed. This waits while those to the
+  // tables of a `creator` who has a quota take too much. Throws kUnavailable.
+  Task<> await_room_in_history(std::string creator, Time deadline);
+  bool has_room_in_history(const std::string& creator) const;
+
   // For those who feed the view. Anything older than what it has is ignored.
   void reset(const LayoutChange& whole, const Horizon& horizon);
   void advance(const std::vector<LayoutChange>& changes, const Horizon& horizon);
@@ -115,6 +121,7 @@ class ClusterView {
   std::vector<Address> suspects_of(const Range& range) const;
   Error no_majority_error(const Range& range) const;
   void forget_derived();
+  void note_untrimmed(const LayoutChange& change);
   void finish(const Horizon& horizon);
   void announce(const LayoutChange* change);
 
@@ -129,6 +136,13 @@ class ClusterView {
   Epoch trim_;
   Epoch retention_;
   Horizon horizon_;
+  struct UntrimmedChange {
+    Epoch epoch;
+    std::string creator;
+    uint64_t bytes = 0;
+  };
+  std::deque<UntrimmedChange> untrimmed_;
+  std::map<std::string, uint64_t> untrimmed_bytes_;  // By creator.
   std::set<NodeId> suspects_;
   std::set<NodeId> unchecked_;
   bool has_health_ = false;

@@ -148,6 +148,19 @@ TableSize size_of_cuts(std::span<const Key> cuts) {
   return size;
 }
 
+uint64_t described_bytes(const LayoutChange& change) {
+  uint64_t bytes = 256 * (change.nodes.size() + change.users.users.size());
+  for (const TableInfo& table : change.tables) {
+    TableSize size;
+    size.set_columns(table.schema.columns);
+    bytes += 64 * size.columns + size.name_bytes;
+  }
+  for (const Range& range : change.ranges) {
+    bytes += 128 + 2 * range.keys.begin.bytes.size();
+  }
+  return bytes + sizeof(RangeId) * change.removed_ranges.size();
+}
+
 bool has_room_for_splits(const Layout& layout) {
   const Taken taken(layout, "");
   return taken.ranges.encoded + taken.columns.encoded < kBytesForSplits;

@@ -15,6 +15,9 @@ uint64_t room_for_ranges(const Layout& layout, uint64_t node_memory, TableId tab
                          TableSize pending = {});
 TableSize size_of_cuts(std::span<const Key> cuts);
 
+// About what it takes in a message.
+uint64_t described_bytes(const LayoutChange& change);
+
 // Whether ranges that have grown may still split.
 bool has_room_for_splits(const Layout& layout);
 

@@ -1,5 +1,6 @@
 // The state machine's history of chunks and layout changes: reading it, and trimming it.
 #include "base/probe.h"
+#include "cluster/layout_size.h"
 #include "cluster/state.h"
 
 namespace chunkwise {
@@ -11,17 +12,6 @@ uint64_t bytes_of(const CommittedChunk& chunk, ChunkKind kind) {
 
 // A feed ends with the epoch in which its chunks' descriptions pass this, or its changes do.
 constexpr uint64_t kFeedBytes = uint64_t{16} << 20;
-
-uint64_t described_bytes(const LayoutChange& change) {
-  uint64_t bytes = 256 * (change.nodes.size() + change.users.users.size());
-  for (const TableInfo& table : change.tables) {
-    bytes += 64 * table.schema.columns.size();
-  }
-  for (const Range& range : change.ranges) {
-    bytes += 128 + 2 * range.keys.begin.bytes.size();
-  }
-  return bytes + sizeof(RangeId) * change.removed_ranges.size();
-}
 
 template <class History>
 auto first_after(History& history, Epoch epoch) {

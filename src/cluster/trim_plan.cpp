@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "cluster/layout_size.h"
+
 namespace chunkwise {
 namespace {
 
@@ -102,6 +104,15 @@ struct Planner {
     return bytes > settings.untrimmed_limit(layout.nodes().size()) / 4 * 3;
   }
 
+  // At twice as much a user's changes wait for the trim; see ClusterView::await_room_in_history.
+  bool has_large_changes(Epoch through) const {
+    uint64_t bytes = 0;
+    return std::ranges::any_of(state.changes(), [&](const LayoutChange& change) {
+      return change.epoch <= through &&
+             (bytes += described_bytes(change)) > memory / kMemoryPerDescribedByte;
+    });
+  }
+
   // Loads, small writes and expiries use little or no credit, so nothing else bounds them.
   bool keeps_too_much() const {
     uint64_t bytes = 0;
@@ -116,7 +127,8 @@ struct Planner {
       const Expiries& all = table.expiries;
       return all.size() >= kMany && all[all.size() - kMany].epoch > horizon.trim;
     };
-    return is_near_limit(bytes) || described > memory / kMemoryPerDescribedByte ||
+    return is_near_limit(bytes) || has_large_changes(horizon.epoch) ||
+           described > memory / kMemoryPerDescribedByte ||
            std::ranges::any_of(layout.tables() | std::views::values, has_many_expiries);
   }
 
@@ -173,7 +185,8 @@ struct Planner {
            (trim.stuck.empty() && live != state.chunks().begin()) ||
            (live != state.chunks().end() && live->epoch <= trim.through) ||
            (changes.size() > kChangesWorthTrimming &&
-            changes[kChangesWorthTrimming].epoch <= trim.through);
+            changes[kChangesWorthTrimming].epoch <= trim.through) ||
+           has_large_changes(trim.through);
   }
 
   std::optional<Trim> plan() const {

@@ -8,7 +8,7 @@ import select
 import shutil
 
 import pytest
-from ledgers import FIXED_RANGES
+from ledgers import FIXED_RANGES, probe
 from local_cluster import wait_until
 from test_audit_bounds import ENDLESS, new_user
 from test_full_disks import on_small_disks
@@ -30,6 +30,7 @@ def test_a_users_presplits_leave_half_of_the_room_for_ranges(start_cluster):
     assert room("bobs") == pytest.approx(room("ours") / 2, abs=2)
 
 
+@pytest.mark.bursts
 def test_a_users_wide_tables_leave_room_for_others(start_cluster):
     cluster = start_cluster(1, node_memory_bytes="256M")
     ann, bob = new_user(cluster, "ann"), new_user(cluster, "bob")
@@ -44,6 +45,7 @@ def test_a_users_wide_tables_leave_room_for_others(start_cluster):
     bob.create_table("again", columns, "id")
 
 
+@pytest.mark.bursts
 @pytest.mark.parametrize("repeats", [False, True])
 def test_a_users_staged_pages_stop_short_of_the_nodes_memory(start_cluster, repeats):
     cluster = start_cluster(1, node_memory_bytes="256M", **FIXED_RANGES)
@@ -61,6 +63,32 @@ def test_a_users_staged_pages_stop_short_of_the_nodes_memory(start_cluster, repe
     assert (
         new_user(cluster, "ann").create_table("anns", {"k": "str"}, "k").load(page).records == 100
     )
+
+
+@pytest.mark.bursts
+@pytest.mark.parametrize("kind", ["presplit", "create"])
+def test_a_users_large_changes_wait_for_the_log_to_be_trimmed(start_cluster, kind):
+    cluster = start_cluster(1, node_memory_bytes="256M", flush_interval="1h", **FIXED_RANGES)
+    db = cluster.connect()
+    ours = db.create_table("ours", {"id": "int"}, "id")
+    ours.write([{"id": 1}])  # No trim passes it until it is flushed.
+    api, as_bob = Api(cluster), {"authorization": f"Bearer {db.users.add('bob')}"}
+    api.post("/v1/tables", {"name": "own", "columns": {"k": "str"}, "key": ["k"]}, **as_bob)
+    keys = [[f"{number:03}".ljust(4000, "x")] for number in range(100)]
+    columns = {"k": "int"} | {f"c{n}".ljust(128, "x"): "int?" for n in range(1000)}
+
+    def change():
+        if kind == "presplit":
+            return api.send("POST", "/v1/tables/own/presplit?ranges=100&timeout=3", keys, **as_bob)
+        api.send("DELETE", "/v1/tables/wide", **as_bob)
+        table = {"name": "wide", "columns": columns, "key": ["k"]}
+        return api.send("POST", "/v1/tables?timeout=3", table, **as_bob)
+
+    assert any(b"too many large changes" in change()[1] for _ in range(100))
+    anns = new_user(cluster, "ann").create_table("anns", {"k": "str"}, "k")
+    assert anns.presplit([{"k": key} for (key,) in keys], 1 << 60) == 100
+    ours.purge()  # It flushes.
+    wait_until(lambda: change()[0].status == 200)
 
 
 def endless_job_of_bob(cluster):
@@ -89,6 +117,7 @@ def test_requests_that_wait_give_up_their_memory(start_cluster, target, count):
             wait_until(lambda: cluster.metrics(0)["client_memory_bytes"] == count * 500_000)
         # One such request holds less than this write needs, and 16 hold more.
         assert table.write([{"id": 1, "s": os.urandom(600_000)}], timeout=60).records == 1
+        assert (probe(cluster, "server.evicted_for_memory") > 0) == ("purge" in target)
     job.cancel()
 
 

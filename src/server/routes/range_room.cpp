@@ -18,6 +18,20 @@ std::vector<Key> spaced_evenly(std::span<const Key> cuts, uint64_t ranges) {
   return kept;
 }
 
+// A user who must wait for the log does so without the turn.
+Task<Semaphore::Permit> take_turn(const ApiCall& call, TableId table, uint64_t bytes) {
+  ClusterView& view = call.context.store.view();
+  const TableInfo* info = view.layout().table(table);
+  const std::string creator = info != nullptr ? info->creator : "";
+  while (true) {
+    co_await view.await_room_in_history(creator, call.deadline());
+    if (bytes <= kSmallPresplitBytes) co_return Semaphore::Permit();
+    auto turn = co_await until(call.deadline(), call.context.large_presplits.acquire());
+    if (!turn) throw Error(ErrorCode::kUnavailable, "the node is busy with other presplits");
+    if (view.has_room_in_history(creator)) co_return std::move(*turn);
+  }
+}
+
 // False if other tables have taken the room meanwhile, so that the log refused a step. The caller
 // must then replace the cuts that were made.
 Task<bool> try_to_cut(const ApiCall& call, TableId table, const std::vector<Key>& cuts) {
@@ -29,11 +43,7 @@ Task<bool> try_to_cut(const ApiCall& call, TableId table, const std::vector<Key>
     context.ranges_asked_for -= count;
     context.cut_bytes_asked_for -= bytes;
   };
-  std::optional<Semaphore::Permit> turn;
-  if (bytes > kSmallPresplitBytes) {
-    turn = co_await until(call.deadline(), context.large_presplits.acquire());
-    if (!turn) throw Error(ErrorCode::kUnavailable, "the node is busy with other presplits");
-  }
+  const Semaphore::Permit turn = co_await take_turn(call, table, bytes);
   ClusterClient& client = context.store.client();
   Result<Epoch> epoch =
       co_await attempt(client.presplit(table, cuts, call.deadline(), call.permit(table)));
