@@ -612,3 +612,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-607: Attributes with the names of caches vanished](wrong-607-attributes-named-like-caches.md)
 - [hang-551: An open load took the log's members far past `node_memory_bytes`](hang-551-open-loads-swelled-the-log.md)
 - [hang-556: A user's repeated large changes swelled the log's history](hang-556-large-changes-swelled-the-history.md)
+- [hole-583: A failed save or load kept erased records past a purge](hole-583-a-failed-save-kept-erased-records.md)
+- [promise-584: A tag took the lease from a reader at its number](promise-584-a-tag-took-a-readers-lease.md)

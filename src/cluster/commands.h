@@ -312,17 +312,31 @@ struct CommitChunk {
   CW_FIELDS(chunk, witnesses, batches, max_writers)
 };
 
+// What the job has read whose result a load saves.
+struct LoadOrigin {
+  Epoch snapshot;
+  std::set<TableId> tables;
+
+  CW_FIELDS(snapshot, tables)
+};
+
 // The parts of one page of a bulk load are synced on their holders. A page's first staging counts.
 struct StagePage {
-  static constexpr std::string_view kName = "StagePage.2";
+  static constexpr std::string_view kName = "StagePage.4";
   LoadId load;
   TableId table;
   uint64_t page = 0;
   std::vector<ChunkInfo> parts;
   std::vector<Witnesses> witnesses;  // Of each part.
   std::string user;
+  LoadOrigin origin;
 
-  CW_GROWN_FIELDS((load, table, page, parts, witnesses), user)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(load, table, page, parts, witnesses);
+    if (archive.format() > 1) archive(user);
+    if (archive.format() > 3) archive(origin);
+  }
 };
 
 // Commits the load's pages in the order of their numbers, if it has exactly `pages` of them. This
@@ -457,12 +471,18 @@ struct Trim {
 
 // Keeps `snapshot` readable. A node has one lease, for the oldest snapshot that it uses.
 struct RenewLease {
-  static constexpr std::string_view kName = "RenewLease.2";
+  static constexpr std::string_view kName = "RenewLease.4";
   Incarnation owner;
   Epoch snapshot;
-  uint64_t sequence = 0;  // One that a later renewal has overtaken changes nothing.
+  uint64_t sequence = 0;   // One that a later renewal has overtaken changes nothing.
+  std::set<Epoch> tagged;  // Others that it uses, whose tags must stay even if they are removed.
 
-  CW_GROWN_FIELDS((owner, snapshot), sequence)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(owner, snapshot);
+    if (archive.format() > 1) archive(sequence);
+    if (archive.format() > 3) archive(tagged);
+  }
 };
 
 // Ends the leases last renewed by `floor`, and moves the retention epoch as near to it as the

@@ -159,6 +159,8 @@ struct SnapshotTag {
   int64_t expires = 0;                         // 0 for never.
   int64_t aged_to = 0;                         // The latest that is known to have come.
   std::optional<std::vector<TableId>> tables;  // In order. None for all.
+  // If set, it stays only for those who are still reading, under a name that no user can give.
+  Epoch removed;
 
   // It costs nothing to keep one that was still empty.
   bool keeps(const TableInfo& table) const {
@@ -169,7 +171,7 @@ struct SnapshotTag {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(name, snapshot, owner, made, expires, aged_to);
-    if (archive.format() > 3) archive(tables);
+    if (archive.format() > 3) archive(tables, removed);
   }
 };
 

@@ -375,10 +375,11 @@ LayoutChange LayoutRules::operator()(const AddTag& add) const {
                 "there is already a tag '{}', of snapshot {}; choose another name, or remove it",
                 add.name, known->snapshot);
   }
-  const size_t own =
-      std::ranges::count(layout.tags() | std::views::values, add.owner, &SnapshotTag::owner);
-  if (layout.tags().size() >= kMaxTags ||
-      (own >= kMaxTagsOfUser && layout.users().has_quota(add.owner))) {
+  auto standing = layout.tags() | std::views::values |
+                  std::views::filter([](const SnapshotTag& tag) { return !tag.removed; });
+  const size_t all = std::ranges::distance(standing);
+  const size_t own = std::ranges::count(standing, add.owner, &SnapshotTag::owner);
+  if (all >= kMaxTags || (own >= kMaxTagsOfUser && layout.users().has_quota(add.owner))) {
     throw Error(ErrorCode::kLimitExceeded,
                 "a cluster can have at most {} tags, and a user who is no administrator {}; remove "
                 "one first",
@@ -415,7 +416,8 @@ LayoutChange LayoutRules::operator()(const PurgeTable& purge, Epoch changed) con
   for (const auto& [name, tag] : layout.tags()) {
     if (table.first_write <= tag.snapshot && tag.snapshot < last_change &&
         table.created <= tag.snapshot && tag.keeps(table)) {
-      if (shares_by_user && !layout.users().allows(tag.owner, table.id, Right::kRead)) {
+      if (tag.removed ||
+          (shares_by_user && !layout.users().allows(tag.owner, table.id, Right::kRead))) {
         narrow(change.tags.emplace_back(tag), layout, [&](TableId id) { return id != table.id; });
         continue;
       }

@@ -86,6 +86,7 @@ void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota
     throw Error(ErrorCode::kInvalidInput, "all pages of a load must be for one table");
   }
   load.touched = epoch;
+  load.origin = stage.origin;
   if (load.pages.contains(stage.page)) return;
   const auto is_forgotten = [through = closed_.forgotten_through(user)](const ChunkInfo& part) {
     return part.expiry <= through;
@@ -140,6 +141,7 @@ std::vector<ChunkInfo> Loads::commit(const CommitLoad& commit, Epoch epoch) {
 
 void Loads::close(LoadId id, Load& load, Epoch epoch) {
   load.closed = true;
+  load.origin = {};
   load.touched = epoch;
   load.pages.clear();
   memory_.erase(id);

@@ -19,13 +19,19 @@ struct Load {
   std::map<uint64_t, std::vector<CommittedChunk>>
       pages;         // Each part with the epoch of its staging.
   std::string user;  // If it counts toward a quota.
+  LoadOrigin origin;
 
   Epoch last_needed() const { return std::max(touched, expiry); }
   // Throws kInvalidInput if a page is missing below the last. If it `may_have_series`, any multiple
   // of 2^32 may begin one, so that senders who do not know each other's pages have an order.
   void check_numbers(bool may_have_series) const;
 
-  CW_GROWN_FIELDS((table, touched, expiry, closed, committed, pages), user)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(table, touched, expiry, closed, committed, pages);
+    if (archive.format() > 1) archive(user);
+    if (archive.format() > 3) archive(origin);
+  }
 };
 
 class Loads {

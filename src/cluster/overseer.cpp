@@ -15,20 +15,27 @@ size_t count_items(const LayoutChange& change) {
   return change.nodes.size() + change.ranges.size();
 }
 
-// Those whose clients were lost before they could publish or discard them.
-std::set<DraftId> idle_drafts(const ClusterState& state, Epoch since) {
+// Those whose clients were lost before they could publish or discard them. A purge waits for one
+// only if it has been in use after `lately`, and is not a stranger's.
+std::set<DraftId> idle_drafts(const ClusterState& state, Epoch since, Epoch lately) {
+  std::set<DraftId> strangers;
   std::set<DraftId> idle;
   std::set<DraftId> busy;
   for (const auto& [id, table] : state.layout().tables()) {
     if (!table.draft) continue;
     const Epoch touched = std::max({table.created, table.first_write, table.last_load});
-    (touched > since ? busy : idle).insert(table.draft);
+    const TableInfo* purged = state.purged_namesake(table);
+    (touched > (purged != nullptr ? lately : since) ? busy : idle).insert(table.draft);
+    if (purged != nullptr &&
+        !state.layout().users().allows(table.creator, purged->id, Right::kWrite))
+      strangers.insert(table.draft);
   }
-  if (idle.empty()) return idle;
+  if (idle.empty()) return strangers;
   for (const auto& [id, load] : state.loads().all()) {
     if (!load.closed) busy.insert(state.layout().table(load.table)->draft);
   }
   std::erase_if(idle, [&](DraftId draft) { return busy.contains(draft); });
+  idle.merge(strangers);
   return idle;
 }
 
@@ -217,12 +224,13 @@ std::vector<Command> Overseer::clean_up_commands() const {
   }
   for (const auto& [id, load] : state_.loads().all()) {
     const Duration timeout =
-        settings_.load_timeout / (state_.holds_up_purge(load) ? kHasteOfPurge : 1);
+        settings_.load_timeout / (state_.purges_held_up_by(load).empty() ? 1 : kHasteOfPurge);
     if (load.closed || load.touched > epoch_as_of(timeout)) continue;
     CW_PROBE("cluster.load_timed_out");
     commands.emplace_back(AbandonLoad{id});
   }
-  for (const DraftId draft : idle_drafts(state_, epoch_as_of(settings_.load_timeout))) {
+  for (const DraftId draft : idle_drafts(state_, epoch_as_of(settings_.load_timeout),
+                                         epoch_as_of(settings_.load_timeout / kHasteOfPurge))) {
     CW_PROBE("cluster.draft_timed_out");
     commands.emplace_back(DiscardDraft{draft});
   }

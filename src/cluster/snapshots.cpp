@@ -15,7 +15,7 @@ Task<Snapshot> Snapshots::latest(Time deadline, Time asked) {
   constexpr Duration kOldestRead = 250ms;  // So that the snapshot is far from expiring.
   const Stamp stamp =
       co_await log_.read_index_since(std::max(asked, env_.now() - kOldestRead), deadline);
-  Snapshot snapshot = pin(stamp, stamp.epoch);
+  Snapshot snapshot{stamp, stamp.epoch, pin(pins_, stamp.epoch)};
   co_await require_second_log(stamp.epoch, deadline);
   snapshot.for_client = stamp;
   if (stamp.epoch > copied_.epoch) copied_ = stamp;
@@ -33,26 +33,41 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string table) {
     const TableInfo* info = view_.layout().table_named(table);
     return view_.layout().is_tagged(epoch, info != nullptr ? info->id : TableId());
   };
-  // A tag needs no lease, which would keep every later version too.
   if (!is_tagged()) {
-    snapshot = pin(stamp, epoch);
-    // A scan or backup asks again for each page, and the lease must not move on in between.
-    linger(snapshot, settings_.snapshot_retention / 4);
-    // Unlike a new snapshot, this one may be about to expire.
-    if (epoch < stamp.epoch) co_await renew(deadline);
+    co_await lease(snapshot, deadline);
     if (epoch < expired_below_) {
       co_await client_.reach(stamp.epoch, deadline);
       if (!is_tagged()) throw snapshot_expired_error(epoch, expired_below_);
     }
+  }
+  if (is_tagged()) {
+    snapshot.pin = pin(tag_pins_, epoch);
+    linger(snapshot, settings_.snapshot_retention / 4);
   }
   co_await require_second_log(epoch, deadline);
   snapshot.for_client = co_await stamp_for_client(epoch, deadline);
   co_return snapshot;
 }
 
+Task<> Snapshots::extend_to(std::span<const TableId> tables, Snapshot& snapshot, Time deadline) {
+  const auto tagged = tag_pins_.find(snapshot.epoch);
+  if (tagged == tag_pins_.end() || tagged->second.lock() != snapshot.pin) co_return;
+  const auto is_kept = [&](TableId id) { return view_.layout().is_tagged(snapshot.epoch, id); };
+  if (!std::ranges::all_of(tables, is_kept)) co_await lease(snapshot, deadline);
+}
+
+Task<> Snapshots::lease(Snapshot& snapshot, Time deadline) {
+  snapshot.pin = pin(pins_, snapshot.epoch);
+  // A scan or backup asks again for each page, and the lease must not move on in between.
+  linger(snapshot, settings_.snapshot_retention / 4);
+  // Unlike a new snapshot, this one may be about to expire.
+  if (snapshot.epoch < snapshot.stamp.epoch) co_await renew(deadline);
+}
+
 Task<Epoch> Snapshots::find_tag(std::string name, Time deadline) {
   co_await client_.refresh(deadline);
-  if (const SnapshotTag* tag = view_.layout().tag(name)) co_return tag->snapshot;
+  if (const SnapshotTag* tag = view_.layout().tag(name); tag != nullptr && !tag->removed)
+    co_return tag->snapshot;
   throw Error(
       ErrorCode::kInvalidInput,
       "there is no tag '{:.200}'; it may have expired or been removed. `chunkwise tags` lists them",
@@ -86,36 +101,38 @@ std::shared_ptr<void> Snapshots::keep_for_next_page(const Snapshot& snapshot) {
 }
 
 void Snapshots::linger(const Snapshot& snapshot, Duration time) {
-  auto& [pin, end] = lingering_[snapshot.epoch];
-  pin = snapshot.pin;
+  Time& end = lingering_[snapshot.pin];
   end = std::max(end, env_.now() + time);
 }
 
-Snapshot Snapshots::pin(Stamp stamp, Epoch epoch) {
-  std::shared_ptr<Pin> pin = pins_[epoch].lock();
-  if (!pin) pins_[epoch] = pin = std::make_shared<Pin>(env_.now());
+std::shared_ptr<Snapshots::Pin> Snapshots::pin(Pins& pins, Epoch epoch) {
+  std::shared_ptr<Pin> pin = pins[epoch].lock();
+  if (!pin) pins[epoch] = pin = std::make_shared<Pin>(env_.now());
   pinned_.notify();
-  return {stamp, epoch, std::move(pin)};
+  return pin;
 }
 
 Task<> Snapshots::renew_forever() {
   const Duration period = settings_.snapshot_retention / 4;
   while (true) {
-    if (pins_.empty()) co_await pinned_.wait();
+    if (pins_.empty() && tag_pins_.empty()) co_await pinned_.wait();
     co_await env_.sleep(period);
     forget_unused();
-    const bool any_old = std::ranges::any_of(pins_, [&](const auto& entry) {
+    const auto is_old = [&](const auto& entry) {
       return env_.now() - entry.second.lock()->since >= period;
-    });
-    if (any_old) co_await attempt(renew(env_.now() + period));
+    };
+    if (std::ranges::any_of(pins_, is_old) || std::ranges::any_of(tag_pins_, is_old))
+      co_await attempt(renew(env_.now() + period));
   }
 }
 
 Task<> Snapshots::renew(Time deadline) {
-  for (forget_unused(); !pins_.empty(); forget_unused()) {
-    const Epoch oldest = pins_.begin()->first;
-    auto result = co_await attempt(
-        client_.submit(RenewLease{view_.incarnation(), oldest, ++renewals_}, deadline));
+  for (forget_unused(); !pins_.empty() || !tag_pins_.empty(); forget_unused()) {
+    const Epoch oldest = pins_.empty() ? kLastEpoch : pins_.begin()->first;
+    const auto tagged = std::views::keys(tag_pins_);
+    auto result = co_await attempt(client_.submit(
+        RenewLease{view_.incarnation(), oldest, ++renewals_, {tagged.begin(), tagged.end()}},
+        deadline));
     if (result) {
       CW_PROBE("cluster.lease_renewed");
       co_return;
@@ -131,7 +148,8 @@ Task<> Snapshots::renew(Time deadline) {
 }
 
 void Snapshots::forget_unused() {
-  std::erase_if(lingering_, [&](const auto& entry) { return env_.now() > entry.second.second; });
+  std::erase_if(lingering_, [&](const auto& entry) { return env_.now() > entry.second; });
+  std::erase_if(tag_pins_, [](const auto& entry) { return entry.second.expired(); });
   std::erase_if(pins_, [&](const auto& entry) {
     return entry.second.expired() || entry.first < expired_below_;
   });

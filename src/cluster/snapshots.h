@@ -1,6 +1,7 @@
 // The snapshots that this node's jobs read. The retention epoch trails the log by a setting, so a
 // short job costs no write; the oldest snapshot of a longer one is kept by the node's lease, which
-// outlives the node. For the node's thread only.
+// outlives the node. That keeps every later version too, so a snapshot that a tag keeps is only
+// named in the lease, which has the tag stay. For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"
@@ -30,6 +31,8 @@ class Snapshots {
   Task<Stamp> stamp_for_client(Epoch epoch, Time deadline);
   // Throws kSnapshotExpired, or kInvalidInput for an epoch that the log has not reached.
   Task<Snapshot> at(Epoch epoch, Time deadline, std::string table = {});
+  // For a reader of further tables, which the tag that `at` relied on may not keep.
+  Task<> extend_to(std::span<const TableId> tables, Snapshot& snapshot, Time deadline);
   // Throws kInvalidInput if there is none of that name.
   Task<Epoch> find_tag(std::string name, Time deadline);
   // For a page that has more after it. Keeps the snapshot for as long as the result lives, and for
@@ -40,10 +43,12 @@ class Snapshots {
   struct Pin {
     Time since;
   };
+  using Pins = std::map<Epoch, std::weak_ptr<Pin>>;
 
   // Keeps it for at least `time` from now.
   void linger(const Snapshot& snapshot, Duration time);
-  Snapshot pin(Stamp stamp, Epoch epoch);
+  std::shared_ptr<Pin> pin(Pins& pins, Epoch epoch);
+  Task<> lease(Snapshot& snapshot, Time deadline);
   Task<> require_second_log(Epoch epoch, Time deadline);
   Task<> renew_forever();
   Task<> renew(Time deadline);
@@ -55,9 +60,11 @@ class Snapshots {
   ClusterClient& client_;
   const ClusterView& view_;
   const ClusterSettings& settings_;
-  std::map<Epoch, std::weak_ptr<Pin>> pins_;
-  std::map<Epoch, std::pair<std::shared_ptr<void>, Time>> lingering_;  // And until when.
-  Stamp copied_;  // The newest that is known to be in two logs.
+  Pins pins_;
+  Pins tag_pins_;
+  // An epoch may have one pin of each kind.
+  std::map<std::shared_ptr<void>, Time> lingering_;  // And until when.
+  Stamp copied_;                                     // The newest that is known to be in two logs.
   Epoch expired_below_;
   uint64_t renewals_ = 0;
   Signal pinned_;

@@ -112,27 +112,6 @@ bool ClusterState::holds_chunks(NodeId node) const {
          std::ranges::any_of(writes_.loads.staged(), held);
 }
 
-bool ClusterState::is_purging() const {
-  return layout_.last_purge() > horizon().trim;
-}
-
-bool ClusterState::holds_up_purge(const Load& load) const {
-  const TableInfo* table = load.closed ? nullptr : layout_.table(load.table);
-  return table != nullptr && table->last_purge.epoch &&
-         std::ranges::any_of(
-             load.pages | std::views::values | std::views::join,
-             [&](const CommittedChunk& part) { return part.epoch <= table->last_purge.epoch; });
-}
-
-bool ClusterState::could_expire(Epoch floor) const {
-  Epoch reachable = floor;
-  for (const auto& [owner, lease] : writes_.leases) {
-    if (lease.renewed <= floor) return true;
-    reachable = std::min(reachable, lease.snapshot);
-  }
-  return horizon().retention < std::min(reachable, writes_.last_write);
-}
-
 template <class LayoutCommand>
 void ClusterState::run(const LayoutCommand& command, CommandResult& /*result*/) {
   change_layout(rules()(command));
@@ -464,24 +443,6 @@ void ClusterState::run(const RehomeChunks& rehome, CommandResult& /*result*/) {
   writes_.loads.rehome(rehome);
 }
 
-void ClusterState::run(const RenewLease& renew, CommandResult& /*result*/) {
-  if (renew.snapshot < horizon().retention) {
-    throw snapshot_expired_error(renew.snapshot, horizon().retention);
-  }
-  Lease& lease = writes_.leases[renew.owner];
-  if (renew.sequence >= lease.sequence) lease = {renew.snapshot, epoch(), renew.sequence};
-}
-
-void ClusterState::run(const AdvanceRetention& advance, CommandResult& /*result*/) {
-  std::erase_if(writes_.leases,
-                [&](const auto& entry) { return entry.second.renewed <= advance.floor; });
-  Epoch retention = advance.floor;
-  for (const auto& [owner, lease] : writes_.leases) {
-    retention = std::min(retention, lease.snapshot);
-  }
-  writes_.horizon.retention = std::max(writes_.horizon.retention, retention);
-}
-
 void ClusterState::change_layout(LayoutChange change) {
   if (change.empty()) return;
   for (const NodeInfo& node : change.nodes) {
@@ -497,6 +458,7 @@ void ClusterState::change_layout(LayoutChange change) {
       if (load.table == table) writes_.loads.abandon(id, epoch());
     }
   }
+  if (shares_by_user_) keep_tags_for_readers(change);
   streams_.follow(change, layout_);
   change.epoch = epoch();
   layout_.apply(change);
@@ -543,14 +505,6 @@ AskLastChanges::Answer ClusterState::answer(const AskLastChanges& /*ask*/) const
     last[id] = last_change_of(table, writes_.last_writes);
   }
   return last;
-}
-
-AskUnpurgedLoads::Answer ClusterState::answer(const AskUnpurgedLoads& /*ask*/) const {
-  AskUnpurgedLoads::Answer tables;
-  for (const auto& [id, load] : writes_.loads.all()) {
-    if (holds_up_purge(load)) tables.insert(load.table);
-  }
-  return tables;
 }
 
 Incarnation ClusterState::answer(const AskIncarnation& ask) const {

@@ -104,7 +104,7 @@ struct AskStreams {
   void serialize(Archive& /*archive*/) {}
 };
 
-// The tables that have an open load from before their last purge.
+// The tables whose purges wait for an open load or a draft.
 struct AskUnpurgedLoads {
   using Answer = std::set<TableId>;
   template <class Archive>
@@ -142,8 +142,10 @@ class ClusterState final : public StateMachine {
   bool holds_chunks(NodeId node) const;
   // Whether the trim epoch has yet to pass a purge.
   bool is_purging() const;
-  // Whether it has a part that was staged before its table's last purge.
-  bool holds_up_purge(const Load& load) const;
+  // The tables of which it may have records that a purge is to remove.
+  std::set<TableId> purges_held_up_by(const Load& load) const;
+  // For a draft's table: the one that has got its name, and has been purged since. Or null.
+  const TableInfo* purged_namesake(const TableInfo& table) const;
   // Whether AdvanceRetention with this floor would free anything.
   bool could_expire(Epoch floor) const;
 
@@ -155,7 +157,14 @@ class ClusterState final : public StateMachine {
     Epoch snapshot;
     Epoch renewed;
     uint64_t sequence = 0;
-    CW_GROWN_FIELDS((snapshot, renewed), sequence)
+    std::set<Epoch> tagged;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(snapshot, renewed);
+      if (archive.format() > 1) archive(sequence);
+      if (archive.format() > 3) archive(tagged);
+    }
   };
 
   struct WriteState {
@@ -215,6 +224,10 @@ class ClusterState final : public StateMachine {
     return {layout_, writes_.ids, epoch(), horizon().trim, horizon().retention, shares_by_user_};
   }
   LayoutChange publication(const PublishDraft& publish);
+  // Puts back the tags that the change removes, as SnapshotTag::removed says.
+  void keep_tags_for_readers(LayoutChange& change) const;
+  // Those that were removed by `floor` and that no lease names, by when they were removed.
+  std::vector<std::string> unused_tags(Epoch floor) const;
   void change_layout(LayoutChange change);
   void note_stray(const ChunkInfo& chunk);
   bool is_too_late(const ChunkInfo& chunk) const;

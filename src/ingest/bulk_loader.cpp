@@ -21,7 +21,7 @@ constexpr uint64_t kMaxDescribedBytes = kMaxMessageBytes / 2;
 
 Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBatch records,
                          Time deadline, WriteKind kind, std::string user, std::string token,
-                         DiskShares& shares) {
+                         DiskShares& shares, LoadOrigin origin) {
   const ClientChange permit{
       .user = user, .table = table_id, .right = Right::kWrite, .token = std::move(token)};
   const TableInfo table = co_await client_.find_table(table_id, deadline);
@@ -47,7 +47,8 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
     co_await shares.require(table.id, *batch, user);
   }
   while (true) {
-    StagePage command{.load = load, .table = table.id, .page = page, .user = user};
+    StagePage command{
+        .load = load, .table = table.id, .page = page, .user = user, .origin = origin};
     for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
       command.parts.push_back(std::move(part.info));
       command.witnesses.push_back(std::move(part.witnesses));

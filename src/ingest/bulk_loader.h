@@ -24,7 +24,8 @@ class BulkLoader {
         settings_(settings) {}
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
-               WriteKind kind, std::string user, std::string token, DiskShares& shares);
+               WriteKind kind, std::string user, std::string token, DiskShares& shares,
+               LoadOrigin origin);
   Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
                      LoadFence fence, std::optional<PublishDraft> publish,
                      std::optional<CheckedEpochs> checked, std::vector<TableId> sources);

@@ -270,10 +270,12 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
 }
 
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
-                             Time deadline, WriteKind kind, std::string user, std::string token) {
+                             Time deadline, WriteKind kind, std::string user, std::string token,
+                             LoadOrigin origin) {
   co_await parts_->wait_until_joined(deadline);
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline, kind,
-                                std::move(user), std::move(token), parts_->joined->shares);
+                                std::move(user), std::move(token), parts_->joined->shares,
+                                std::move(origin));
 }
 
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change,

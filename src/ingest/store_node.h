@@ -64,8 +64,8 @@ class StoreNode {
   // the later page's wins. All three calls may be repeated. A load that stages nothing for the
   // load_timeout setting is abandoned.
   Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
-                    WriteKind kind = WriteKind::kPut, std::string user = {},
-                    std::string token = {});
+                    WriteKind kind = WriteKind::kPut, std::string user = {}, std::string token = {},
+                    LoadOrigin origin = {});
   // The fence is for the table that `change` names, which must be the load's, unless the load is
   // for a draft that is to be published with it. With `checked`, it throws kStale if the keys must
   // be held and checked again; see FinishCheckedLoad. The change's user must still have the right

@@ -198,7 +198,7 @@ Task<> ResultTaker::stage_page(RecordBatch records, WriteKind kind) {
   }
   if (conflicts_) records = co_await conflicts_->add(std::move(records));
   stages_.add(context_.store.stage_load(load_, table_, pages_++, std::move(records), deadline_,
-                                        kind, change_.user));
+                                        kind, change_.user, {}, {snapshot_.epoch, read_}));
   co_await await_stages(kPagesInFlight - 1);
 }
 

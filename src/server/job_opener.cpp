@@ -26,6 +26,7 @@ Task<> JobOpener::open(std::string user, std::vector<TableId> tables, JobEntry::
     TableInfo table = co_await store_.client().find_table(id, point.deadline);
     co_await access_.require(user, Right::kRead, std::move(table), point.deadline);
   }
+  co_await store_.snapshots().extend_to(tables, point.snapshot, point.deadline);
   // Nothing waits from here on, so all tables have their columns of one moment.
   point.second_tables.resize(tables.size() - 1);
   for (size_t i = 0; i < tables.size(); ++i) {

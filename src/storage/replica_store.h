@@ -214,8 +214,8 @@ class ReplicaStore {
   Watch<Epoch> tables_epoch_;
   std::multiset<std::pair<TableId, Epoch>> writing_;
   Epoch last_purge_;
-  Epoch partial_purge_;  // Of all tables but these.
-  std::set<TableId> put_off_;
+  Epoch partial_purge_;  // Of all tables but these, which have what they had before.
+  std::map<TableId, Epoch> put_off_;
   Signal purge_due_;
 
   Semaphore save_turn_{1};

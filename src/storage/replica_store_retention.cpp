@@ -94,12 +94,15 @@ std::shared_ptr<void> ReplicaStore::note_writing(TableId table, Epoch horizon) {
 }
 
 Epoch ReplicaStore::last_purge(TableId table) const {
-  return put_off_.contains(table) ? last_purge_ : std::max(last_purge_, partial_purge_);
+  return std::max(last_purge_, put_off_.contains(table) ? put_off_.at(table) : partial_purge_);
 }
 
 void ReplicaStore::undo_purge(Epoch epoch) {
   last_purge_ = std::min(last_purge_, epoch);
   partial_purge_ = std::min(partial_purge_, epoch);
+  for (auto& [table, purge] : put_off_) {
+    purge = std::min(purge, epoch);
+  }
   purge_due_.notify();
 }
 
@@ -138,8 +141,12 @@ Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::set<TableId> put_off) {
   });
   if (!is_done) co_return false;
   if (put_off.empty()) last_purge_ = epoch;
+  std::map<TableId, Epoch> before;
+  for (const TableId table : put_off) {
+    before[table] = last_purge(table);
+  }
   partial_purge_ = epoch;
-  put_off_ = std::move(put_off);
+  put_off_ = std::move(before);
   co_return true;
 }
 

@@ -239,5 +239,41 @@ TEST_F(SharesOfRelease4, CommandsReplayToTheOutcomesThatTheyHad) {
   EXPECT_TRUE(create(TableId{10}, "ann"));
 }
 
+TEST_F(Shares, APurgeWaitsOnlyForSavesOfWhatItErases) {
+  const auto stage = [&](LoadId load, Epoch snapshot) {
+    run(StagePage{.load = load, .table = kBobs, .origin = {snapshot, {kAnns}}});
+  };
+  const auto waiting = [&] {
+    return decode<AskUnpurgedLoads::Answer>(state.query(encode(Question(AskUnpurgedLoads{}))));
+  };
+  stage(LoadId{1}, now());
+  const Epoch purged = now();
+  stage(LoadId{2}, purged);
+  EXPECT_TRUE(waiting().empty());
+  run(PurgeTable{kAnns, purged});
+  restart();
+  EXPECT_EQ(waiting(), std::set{kAnns});
+  run(AbandonLoad{LoadId{1}});
+  EXPECT_TRUE(waiting().empty());
+}
+
+TEST_F(Shares, RemovedTagsAreBoundedAndStayForTheirReaders) {
+  const auto add_and_remove = [&] {
+    const CommandResult added = run(AddTag{"t", "ann"});
+    EXPECT_FALSE(added.refusal);
+    run(RemoveTag{"t", added.epoch});
+    return added.epoch;
+  };
+  const Epoch read = add_and_remove();
+  for (size_t i = 0; i < 2 * kMaxTags; ++i) {
+    run(RenewLease{Incarnation{1}, kLastEpoch, i, {read}});
+    add_and_remove();
+  }
+  EXPECT_EQ(state.layout().tags().size(), kMaxTags + 1);
+  EXPECT_TRUE(state.layout().is_tagged(read, kAnns));
+  run(AdvanceRetention{now()});
+  EXPECT_TRUE(state.layout().tags().empty());
+}
+
 }  // namespace
 }  // namespace chunkwise

@@ -321,3 +321,24 @@ def count_slowly(records):
     for i in range(40_000_000):
         x = (x * 3 + i) % 1_000_003
     return {2: len(records) + (x < 0)}
+
+
+@pytest.mark.parametrize("records", ["staged", "committed", "a stranger's"])
+def test_the_draft_of_a_load_that_was_run_again_is_erased(start_cluster, records):
+    is_strangers = records == "a stranger's"
+    timeout = "24h" if is_strangers else "3min"
+    cluster = start_cluster(1, load_timeout=timeout, snapshot_retention="8s", **QUICK)
+    token = cluster.connect().users.add("eve") if is_strangers else None
+    with chunkwise.connect(cluster.folder, token=token) as db:
+        make_people(cluster, "model")
+        model = ask(cluster, "GET", "model")
+        wanted = {"name": "people", "columns": model["columns"], "key": model["key"]}
+        draft = db._transport.change("POST", "/v1/tables", wanted, draft=5)
+        if records == "staged":
+            target = f"people/stage?id={draft['id']}&load=7&page=0"
+            assert "error" not in ask(cluster, "POST", target, rows(["mia_of_people"]))
+        else:
+            db._open(draft).load(rows(["mia_of_people"]))
+    people = make_people(cluster)
+    people.delete(prefix="mia_of_people")
+    assert people.purge(timeout=120) == [] and not files_with(cluster.folder, "mia_of_people")

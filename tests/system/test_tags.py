@@ -73,8 +73,8 @@ def test_a_tag_outlasts_rewrites_restarts_and_repair_and_keeps_only_its_versions
     db.untag("2026-q4")
     with pytest.raises(chunkwise.InvalidInput, match="no tag '2026-q4'"):
         notes.get(0, snapshot="2026-q4")
-    assert has_expired(notes, tag.snapshot)
     wait_until(lambda: b"version 1 of 5" not in segments(cluster))
+    assert has_expired(notes, tag.snapshot)
 
 
 def test_a_tag_goes_when_its_time_is_up(db):
@@ -128,3 +128,34 @@ def test_readers_make_tags_and_only_owners_and_administrators_remove_them(
         ("POST /v1/tags", 200),
         ("POST /v1/tags", 403),
     ]
+
+
+def read_for_ever(records, other):
+    while True:
+        for table in records, other:
+            if not [r.text for r in table]:
+                return
+
+
+@pytest.mark.parametrize("kind", ["of one table", "old"])
+def test_a_job_at_a_tags_number_keeps_its_snapshot(start_cluster, kind):
+    cluster = start_cluster(1, **QUICK | {"snapshot_retention": "4s"})
+    db = cluster.connect()
+    notes, other, clock = (db.create_table(name, COLUMNS, "id") for name in ("notes", "b", "c"))
+    for table in notes, other:
+        table.write(rows(1, range(10)))
+    with chunkwise.connect(cluster.folder, token=db.users.add("bob")) as bob:
+        db.users.grant("bob", "read", "notes")
+        tag = (db if kind == "old" else bob).tag("mine")
+    job = notes.submit(read_for_ever, {"other": other}, snapshot=tag.snapshot)
+    other.write(rows(2, range(10)))
+    if kind == "old":
+        pass_retention(db, clock)
+    db.untag("mine")
+    db.tag("timer", keep=6)
+    wait_until(lambda: clock.delete([-1]) and not db.tags())
+    assert other.get(0, snapshot=tag.snapshot).text == "version 1 of 0"
+    assert db.jobs()[0]["state"] == "running"
+    assert other.purge(timeout=60) == []
+    with pytest.raises(chunkwise.SnapshotExpired):
+        job.result()

@@ -33,6 +33,7 @@ Task<Json> describe_tags(ApiContext& context) {
     }
   }
   for (const auto& [name, tag] : layout.tags()) {
+    if (tag.removed) continue;
     tags.push_back(describe(tag));
     tags.back()["bytes"] = bytes[fmt::to_string(tag.snapshot.value)];
   }
