@@ -17,3 +17,5 @@ A leader counts them so only if it was elected so, and only until most members a
 
 **Cost.** If one machine was down already, and a power cut then empties another, the log waits for `trust-disks`, as in 0.4. The landmark has format 3, and with five voters is written once more when the log falls idle.
 At first smaller clusters made that write too. That gave the simulator other dice, with which `Sharing.ABurstThatFitsItsTimeoutIsNotRefused` met hang-343.
+
+**Later.** This left other forms of the loss, and loss-630 replaced it with the rule of 0.4.

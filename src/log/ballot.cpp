@@ -21,12 +21,12 @@ Ballot::Ballot(bool trial, const Membership& membership, const Hosts& hosts,
   }
 }
 
-void Ballot::record(const Address& from, const VoteReply& reply) {
+void Ballot::record(const Address& from, Verdict verdict, Standing standing) {
   auto answer = answers_.find(from);
   if (answer == answers_.end()) return;
   // A voter that has restarted refuses a repeated request, which must not take back its vote.
   if (answer->second && answer->second->verdict == Verdict::kGranted) return;
-  answer->second = reply;
+  answer->second = Answer{verdict, standing};
 }
 
 std::vector<Address> Ballot::silent() const {
@@ -42,28 +42,10 @@ bool Ballot::each_tally(bool (Tally::*test)() const) const {
     Tally tally(voters, hosts_);
     for (const Address& voter : voters) {
       const std::optional<Answer>& answer = answers_.at(voter);
-      if (answer && answer->verdict == Verdict::kGranted)
-        tally.add(answer->standing, hosts_(voter));
+      if (answer && answer->verdict == Verdict::kGranted) tally.add(answer->standing);
     }
     return (tally.*test)();
   });
-}
-
-// Its host lacks an entry that had long been committed when some node stopped. So it was down or
-// has an old disk, and beside an emptied host it may have been the only one with later entries.
-bool Ballot::may_have_gone_back(const Address& voter) const {
-  const std::optional<Answer>& own = answers_.at(voter);
-  if (!own || own->standing == Standing::kBlank) return false;
-  Epoch aged;
-  Epoch last;
-  for (const auto& [address, answer] : answers_) {
-    if (!answer) continue;
-    aged = std::max(aged, answer->aged);
-    if (hosts_(address) != hosts_(voter) || std::ranges::count(voters_, address) == 0) continue;
-    if (answer->standing == Standing::kSound) return false;
-    last = std::max(last, answer->last);
-  }
-  return last < aged;
 }
 
 bool Ballot::heard(Verdict verdict) const {
@@ -74,9 +56,6 @@ bool Ballot::heard(Verdict verdict) const {
 bool Ballot::won(bool overdue) const {
   if (each_tally(&Tally::has_sound_majority)) return true;
   if (!each_tally(&Tally::has_quorum)) return false;
-  if (!is_ample() &&
-      std::ranges::any_of(voters_, std::bind_front(&Ballot::may_have_gone_back, this)))
-    return false;
   if (!trial_) return true;
   // A seed outside the log may have seen what an operator has given up.
   const bool lacks_entries = std::ranges::any_of(answers_, [&](const auto& each) {
@@ -98,8 +77,7 @@ std::string Ballot::describe(const Address& address) const {
       return address + " came back with an empty or damaged disk";
     case Standing::kDoubtful:
     case Standing::kWitnessed:
-      return address + " was rebooted and cannot vouch for its disk" +
-             (may_have_gone_back(address) ? ", which is behind the others" : "");
+      return address + " was rebooted and cannot vouch for its disk";
     default:
       return address + " is sound";
   }
@@ -141,7 +119,7 @@ bool could_elect(std::span<const LogStatus> members) {
   }
   Tally tally(voters, Hosts());
   for (const Address& voter : voters) {
-    tally.add(with_logs.contains(voter) ? Standing::kWitnessed : Standing::kBlank, host_of(voter));
+    tally.add(with_logs.contains(voter) ? Standing::kWitnessed : Standing::kBlank);
   }
   return !voters.empty() && tally.has_quorum();
 }

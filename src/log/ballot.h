@@ -19,22 +19,23 @@ class Ballot {
   bool trial() const { return trial_; }
   Duration opened() const { return opened_; }
 
-  void record(const Address& from, const VoteReply& reply);
+  void record(const Address& from, Verdict verdict, Standing standing);
 
   std::vector<Address> silent() const;
 
   // A trial that needs recovering members also waits for everybody else, until it is `overdue`,
   // and gives way to any better log or mark that it hears of.
   bool won(bool overdue) const;
-  bool is_ample() const { return each_tally(&Tally::has_ample_quorum); }
   // Why it is not won, and what an operator can do.
   std::string explain() const;
 
  private:
-  using Answer = VoteReply;
+  struct Answer {
+    Verdict verdict;
+    Standing standing;
+  };
 
   bool each_tally(bool (Tally::*test)() const) const;
-  bool may_have_gone_back(const Address& voter) const;
   bool heard(Verdict verdict) const;
   std::string describe(const Address& address) const;
 

@@ -53,9 +53,7 @@ struct StoredLandmark {
   // Version 1 ends here.
   bool seeded = false;   // The node had seeds, so others may have joined it since.
   bool trusted = false;  // An operator has accepted that its log may lack what others have seen.
-  // Version 2 ends here.
-  Epoch aged;  // It had been committed for a second or more, so running members have synced it.
-  CW_FIELDS(cluster, stamp, voters, seeded, trusted, aged)
+  CW_FIELDS(cluster, stamp, voters, seeded, trusted)
 };
 
 }  // namespace chunkwise::raft

@@ -50,19 +50,12 @@ Task<> Landmark::load_and_keep() {
   stored_.cluster = env_.cluster_id();
   voters_known_at_ = stored_.stamp.epoch;
   loaded_.advance(true);
-  // It may be from the last moment before a power cut, so it never ages.
-  const Epoch found = stored_.stamp.epoch;
   while (true) {
     co_await changed_.wait();
-    const Epoch written = stored_.stamp.epoch;
     if (!co_await attempt(env_.disk().replace(kLandmarkFile, encode_landmark(stored_)))) {
       changed_.notify();
     }
-    if (co_await within(kBetweenWrites, urgent_.wait())) continue;
-    if (written == found || written <= stored_.aged || written > stored_.stamp.epoch) continue;
-    stored_.aged = written;
-    // A smaller log never goes on without two of its members' disks, so it is spared the write.
-    if (stored_.voters.size() >= 5) changed_.notify();
+    co_await within(kBetweenWrites, urgent_.wait());
   }
 }
 

@@ -20,7 +20,6 @@ class Landmark {
   Stamp stamp() const { return stored_.stamp; }
   const std::vector<Address>& voters() const { return stored_.voters; }
   // See StoredLandmark.
-  Epoch aged() const { return stored_.aged; }
   bool seeded() const { return stored_.seeded; }
   bool trusted() const { return stored_.trusted; }
   void set_seeded(bool seeded);

@@ -121,11 +121,10 @@ StoredLandmark read_landmark(std::string_view bytes) {
   const std::optional<Header> header = header_of(bytes);
   const std::optional<std::string_view> payload = take_frame(bytes, kLandmarkVersion);
   if (!payload) return {};
-  if (header->version > 2) return decode<StoredLandmark>(*payload);
+  if (header->version > 1) return decode<StoredLandmark>(*payload);
   StoredLandmark landmark;
   Decoder decoder(*payload);
   decoder(landmark.cluster, landmark.stamp, landmark.voters);
-  if (header->version > 1) decoder(landmark.seeded, landmark.trusted);
   return landmark;
 }
 

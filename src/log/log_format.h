@@ -16,7 +16,7 @@
 namespace chunkwise::raft {
 
 inline constexpr uint32_t kFormatVersion = 2;  // 1 has no roles but learner and voter.
-inline constexpr uint32_t kLandmarkVersion = 3;
+inline constexpr uint32_t kLandmarkVersion = 2;
 inline constexpr const char* kLandmarkFile = "commit-log-voters";
 
 // The state after the last of the file's leading good frames.

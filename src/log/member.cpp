@@ -186,7 +186,7 @@ class LogMember::Impl {
     }
     co_await landmark_.loaded();
     raft_.emplace(start.take(), seeds_, settings_, env_.random().next());
-    raft_->set_landmark(landmark_.stamp(), landmark_.aged());
+    raft_->set_landmark(landmark_.stamp());
     if (!seeds_.empty()) landmark_.set_seeded(true);
     if (landmark_.seeded() || had_seeds_) raft_->require_informed_witness();
     if (trusted_unread_ && raft_->trust_disk()) landmark_.forget();
@@ -391,7 +391,7 @@ class LogMember::Impl {
     if (applied_.epoch > applied_epoch_.get() && has_applied(landmark_.stamp())) {
       landmark_.note(applied_, applied_voters());
     }
-    raft_->set_landmark(landmark_.stamp(), landmark_.aged());
+    raft_->set_landmark(landmark_.stamp());
     applied_epoch_.advance(applied_.epoch);
     if (is_snapshot_due()) raft_->compact(applied_.epoch, machine_.save());
     raft_->forget_through(compact_through_);

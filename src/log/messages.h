@@ -36,9 +36,7 @@ struct VoteReply {
   Verdict verdict = Verdict::kRefused;
   Standing standing = Standing::kBlank;
   Epoch removed_at;  // A committed membership, newer than the candidate's, that leaves it out.
-  Epoch last;        // Of its log, or its mark.
-  Epoch aged;        // See StoredLandmark.
-  CW_FIELDS(trial, candidacy, verdict, standing, removed_at, last, aged)
+  CW_FIELDS(trial, candidacy, verdict, standing, removed_at)
 };
 
 struct Append {

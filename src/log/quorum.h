@@ -4,8 +4,8 @@
 // may have lost writes without knowing. One or two voters have no such larger set, so there a
 // doubtful one counts only once other nodes have borne witness to it. tests/model checks this rule.
 // The voters of a host share its disk. So one or two hosts need witnesses too, as does one with a
-// majority, and elsewhere a host's empty disk counts as one loss, unless another host
-// is seen to be behind (see Ballot). Plain values.
+// majority. Yet two blank voters of a host are two losses: the three disks that are left look the
+// same whether or not one of them has gone back. Plain values.
 #pragma once
 
 #include <algorithm>
@@ -53,11 +53,7 @@ class Tally {
   size_t wide_quorum() const { return std::min(voters_, majority() + 1); }
   bool needs_witnesses() const { return is_crowded_ || wide_quorum() == majority(); }
 
-  // `host` must outlive the tally. Without it, an empty disk is a loss of its own.
-  void add(Standing standing, std::string_view host = {}) {
-    if (standing == Standing::kBlank && !is_crowded_ && !host.empty()) {
-      lost_together_ += std::exchange(emptied_host_, host) == host ? 1 : 0;
-    }
+  void add(Standing standing) {
     ++heard_;
     sound_ += standing == Standing::kSound ? 1 : 0;
     trusted_ += standing == Standing::kTrusted ? 1 : 0;
@@ -67,21 +63,14 @@ class Tally {
 
   bool has_sound_majority() const { return sound_ >= majority(); }
   bool has_trusted_majority() const { return sound_ + trusted_ >= majority(); }
-  bool has_quorum() const { return has_quorum_without(lost_together_); }
-  // Only then is there room for a rollback besides.
-  bool has_ample_quorum() const { return has_quorum_without(0); }
-
- private:
-  bool has_quorum_without(size_t disks) const {
-    const size_t with_disks = sound_ + trusted_ + doubtful_;
+  bool has_quorum() const {
     return has_trusted_majority() ||
-           (heard_ == voters_ && with_disks >= majority() && with_disks + disks >= wide_quorum());
+           (heard_ == voters_ && sound_ + trusted_ + doubtful_ >= wide_quorum());
   }
 
+ private:
   size_t voters_;
   bool is_crowded_ = false;
-  std::string_view emptied_host_;
-  size_t lost_together_ = 0;  // Blank ones that share their disk with another.
   size_t heard_ = 0;
   size_t sound_ = 0;
   size_t trusted_ = 0;
@@ -97,13 +86,12 @@ struct Reached {
 
 // Given one value for each voter, the greatest that a quorum has reached.
 template <class T>
-std::optional<T> quorum_value(std::vector<Reached<T>> voters, const Hosts& host_at = {},
-                              bool must_be_ample = true) {
+std::optional<T> quorum_value(std::vector<Reached<T>> voters, const Hosts& host_at = {}) {
   std::ranges::sort(voters, std::greater(), &Reached<T>::value);
   Tally tally(voters | std::views::transform(&Reached<T>::voter), host_at);
   for (const auto& [value, standing, voter] : voters) {
-    tally.add(standing, host_at(voter));
-    if (must_be_ample ? tally.has_ample_quorum() : tally.has_quorum()) return value;
+    tally.add(standing);
+    if (tally.has_quorum()) return value;
   }
   return std::nullopt;
 }

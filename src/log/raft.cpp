@@ -54,7 +54,7 @@ void Raft::found(std::vector<Bytes> commands) {
 
 bool Raft::trust_disk() {
   if (has_live_leader()) return false;
-  set_landmark({}, {});
+  landmark_ = {};
   testimony_ = {};
   if (state_.standing == Standing::kSound) return true;
   CW_PROBE("log.disk_trusted");

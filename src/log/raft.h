@@ -41,10 +41,7 @@ class Raft {
   bool trust_disk();
   // For the learner of a lone voter that has lost its log: it leads this term, as the only voter.
   void take_over(Term term);
-  void set_landmark(Stamp landmark, Epoch aged) {
-    landmark_ = landmark;
-    aged_ = aged;
-  }
+  void set_landmark(Stamp landmark) { landmark_ = landmark; }
   // Others may have joined since its disk was written. So, with one or two voters, it leads after a
   // reboot only on the word of another node that knows the log.
   void require_informed_witness() { needs_informed_witness_ = true; }
@@ -94,7 +91,6 @@ class Raft {
   struct Leadership {
     Epoch first;
     uint32_t tag = 0;
-    bool needs_ample_quorum = true;  // Unless it was elected without one, and most still recover.
     Duration grace_until{};
     std::map<Address, Progress> followers;
     uint64_t round = 1;
@@ -213,7 +209,6 @@ class Raft {
 
   Hosts hosts_;
   Stamp landmark_;
-  Epoch aged_;
   bool needs_informed_witness_ = false;
   bool second_round_ = false;
   std::map<Address, Testimony> witnesses_;  // Those heard in this round.

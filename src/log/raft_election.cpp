@@ -39,10 +39,7 @@ void Raft::open_ballot(bool trial) {
   }
   ballot_.emplace(trial, log_.membership(), hosts_, asked, now_);
   const Term term = trial ? state_.term.next() : state_.term;
-  ballot_->record(self(), {.verdict = Verdict::kGranted,
-                           .standing = standing_as_voter(term, log_.position()),
-                           .last = log_.last(),
-                           .aged = aged_});
+  ballot_->record(self(), Verdict::kGranted, standing_as_voter(term, log_.position()));
   canvass();
   count_ballot();
 }
@@ -85,8 +82,6 @@ void Raft::on(const Address& from, Term term, const VoteRequest& request) {
     seeds_.push_back(from);
   VoteReply reply{request.trial, request.candidacy, judge(request, term),
                   standing_as_voter(request.trial ? term.next() : term, request.last)};
-  reply.last = std::max(log_.last(), state_.floor.epoch);
-  reply.aged = aged_;
   const Membership& settled = log_.membership_at(committed_);
   if (settled.epoch > request.membership && !settled.is_voter(from)) {
     reply.removed_at = settled.epoch;
@@ -113,7 +108,7 @@ void Raft::on(const Address& from, Term /*term*/, const VoteReply& reply) {
   if (!ballot_ || reply.trial != ballot_->trial() || reply.candidacy != candidacy_) {
     return;
   }
-  ballot_->record(from, reply);
+  ballot_->record(from, reply.verdict, reply.standing);
   if (!reply.trial && reply.verdict != Verdict::kGranted) {
     // The vote may be split. If a rival has won after all, it will be heard from before this.
     const Duration pause = settings_.heartbeat() * (1 << lost_elections_);

@@ -9,7 +9,6 @@ namespace chunkwise::raft {
 void Raft::become_leader(Entry first) {
   leadership_ = {.first = log_.last().next(),
                  .tag = static_cast<uint32_t>(random_.next()),
-                 .needs_ample_quorum = !ballot_ || ballot_->is_ample(),
                  .grace_until = now_ + settings_.election_timeout * (2 << lost_elections_),
                  .prompt_at = now_};
   leader_ = self();
@@ -79,7 +78,7 @@ std::optional<T> Raft::agreed(T own, Read read, uint64_t since_round) const {
           progress.standing() == Standing::kSound || progress.round() >= since_round;
       voters.emplace_back(counts ? std::invoke(read, progress) : T{}, progress.standing(), address);
     }
-    return quorum_value(std::move(voters), hosts_, leadership_->needs_ample_quorum);
+    return quorum_value(std::move(voters), hosts_);
   };
   const std::vector<std::vector<Address>> electorates = log_.membership().electorates();
   return std::ranges::min(electorates | std::views::transform(value_in));
@@ -128,9 +127,6 @@ void Raft::tick_leader() {
   }
   name_incarnations();
   end_joint_change();
-  // Only an election compares the disks, so a later loss of a host must go through one.
-  if (!leadership_->needs_ample_quorum)
-    leadership_->needs_ample_quorum = most_are_fit(log_.membership());
   if (now_ >= leadership_->next_heartbeat) start_round();
   if (handing_over() && now_ >= leadership_->heir_deadline) leadership_->heir.clear();
   hand_over_if_slow();

@@ -126,17 +126,18 @@ TEST(Quorum, IsASoundMajorityOrAllWithOneMoreDisk) {
   EXPECT_EQ(reached({{5, kSound}, {4, kSound}, {3, kDoubtful}, {2, kDoubtful}, {1, kSound}}), 1);
 }
 
-TEST(Quorum, CountsTheVotersOfAHostAsOneDisk) {
+TEST(Quorum, AsksNoLessOfVotersThatShareAHost) {
   using enum Standing;
   const auto elects = [](const std::vector<Address>& voters, std::vector<Standing> standings) {
     Tally tally(voters, Hosts());
     for (size_t i = 0; i < voters.size(); ++i) {
-      tally.add(standings[i], host_of(voters[i]));
+      tally.add(standings[i]);
     }
     return tally.has_quorum();
   };
   const std::vector<Address> spread{"a:1", "b:1", "a:2", "b:2", "c:1"};
-  EXPECT_TRUE(elects(spread, {kBlank, kDoubtful, kBlank, kDoubtful, kDoubtful}));
+  EXPECT_TRUE(elects(spread, {kBlank, kDoubtful, kDoubtful, kDoubtful, kDoubtful}));
+  EXPECT_FALSE(elects(spread, {kBlank, kDoubtful, kBlank, kDoubtful, kDoubtful}));
   EXPECT_FALSE(elects(spread, {kBlank, kBlank, kDoubtful, kDoubtful, kDoubtful}));
   EXPECT_FALSE(elects(spread, {kBlank, kDoubtful, kBlank, kDoubtful, kBlank}));
   for (const Address third : {"a:3", "b:1"}) {

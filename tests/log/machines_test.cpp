@@ -61,6 +61,25 @@ class SharedMachines : public testing::TestWithParam<uint64_t> {
     EXPECT_FALSE(log->history.forked());
   }
 
+  // It commits with "a" alone. Then "a" is emptied, and it goes back to its image.
+  void expect_to_wait_after_a_rollback_of(const std::string& host) {
+    log->write("on two");
+    cut_power("a" + host);
+    log->client = std::make_unique<LogClient>(log->simulator.env(), log->addresses, LogSettings{});
+    const auto older = images;
+    take_images("a");
+    const auto newer = std::exchange(images, older);
+    put_back("a" + host);
+    power_on("abc");
+    expect_to_wait("Put a newer disk back");
+
+    cut_power("a");
+    images = newer;
+    put_back("a");
+    power_on("a");
+    EXPECT_THAT(log->contents(30s), Contains("on two"));
+  }
+
   std::unique_ptr<LogCluster> log;
   std::map<SimNode*, DiskCopy> images;
 };
@@ -71,24 +90,33 @@ TEST_P(SharedMachines, WaitIfOneIsEmptyAndAnotherHasGoneBack) {
   log->write("on all");
   log->simulator.run_for(3s);
   cut_power("c");
-  log->write("on two");
-  cut_power("ab");
-  log->client = std::make_unique<LogClient>(log->simulator.env(), log->addresses, LogSettings{});
-  const auto older = images;
-  take_images("b");
-  const auto newer = std::exchange(images, older);
-  put_back("ab");
-  power_on("abc");
-  expect_to_wait("which is behind the others");
-
-  cut_power("b");
-  images = newer;
-  put_back("b");
-  power_on("b");
-  EXPECT_THAT(log->contents(30s), Contains("on two"));
+  expect_to_wait_after_a_rollback_of("b");
 }
 
-TEST_P(SharedMachines, GoOnIfOneIsEmptyAfterAPowerCutUnderLoad) {
+TEST_P(SharedMachines, WaitThoughTheThirdWasOnlyStopped) {
+  start(5, "abcab");
+  each_on("c", [](SimNode& node) { node.kill(); });
+  log->write("in the image");
+  log->simulator.run_for(3s);
+  take_images("b");
+  expect_to_wait_after_a_rollback_of("b");
+}
+
+TEST_P(SharedMachines, WaitThoughNoDiskIsBehindAnother) {
+  start(5, "abcab");
+  cut_power("c");
+  take_images("b");
+  expect_to_wait_after_a_rollback_of("b");
+}
+
+TEST_P(SharedMachines, WaitIfTheOneWithASingleSeatHasGoneBack) {
+  start(5, "abcab");
+  each_on("b", [](SimNode& node) { node.kill(); });
+  take_images("c");
+  expect_to_wait_after_a_rollback_of("c");
+}
+
+TEST_P(SharedMachines, GoOnIfTheOneWithASingleSeatIsEmptyAfterAPowerCutUnderLoad) {
   start(5, "abcab");
   for (const char* host : {"b", "ac"}) {
     for (const Time end = log->after(700ms); log->simulator.env().now() < end;) {
@@ -96,10 +124,10 @@ TEST_P(SharedMachines, GoOnIfOneIsEmptyAfterAPowerCutUnderLoad) {
     }
     cut_power(host);
   }
-  put_back("a");
-  power_on("bc");
+  put_back("c");
+  power_on("ab");
   log->simulator.run_for(5s);
-  power_on("a");
+  power_on("c");
   EXPECT_THAT(log->contents(30s), Contains("ac"));
 }
 

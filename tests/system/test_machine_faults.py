@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -29,6 +30,10 @@ class Fleet:
             founds = ["--found"] * (found and host == hosts[0])
             self.running[host] = self.machines.start(host, *options, *founds)
 
+    def stop(self, host):
+        self.running[host].terminate()
+        self.running[host].wait()
+
     def cut_power(self, *hosts):
         nodes = [pid for host in hosts for pid in children(self.running[host].pid)]
         for host in hosts:
@@ -39,9 +44,12 @@ class Fleet:
             for marks in Path(f"/dev/shm/chunkwise-{os.getuid()}", cluster).glob(f"{host}:*"):
                 shutil.rmtree(marks)
 
+    def line(self, host, *words):
+        keys, port = self.machines.folder / "keys", self.machines.port
+        return [find_program(), *words, f"--address={host}:{port}", "--credentials", keys]
+
     def await_status(self, host, condition):
-        line = [find_program(), "status", "--json", f"--address={host}:{self.machines.port}"]
-        line += ["--credentials", self.machines.folder / "keys"]
+        line = self.line(host, "status", "--json")
 
         def look():
             status = json.loads(subprocess.run(line, capture_output=True).stdout or "{}")
@@ -97,8 +105,7 @@ def test_a_machine_that_was_once_the_whole_log_starts_no_second_history(fleet, t
     fleet.start(HOSTS[0], found=True)
     fleet.await_seats([3], 3)
     fleet.write(1)
-    fleet.running[HOSTS[0]].terminate()
-    fleet.running[HOSTS[0]].wait()
+    fleet.stop(HOSTS[0])
     shutil.copytree(tmp_path / HOSTS[0], tmp_path / "image")
     fleet.start(*HOSTS)
     fleet.await_seats([1, 2, 2], 9)
@@ -115,42 +122,68 @@ def test_a_machine_that_was_once_the_whole_log_starts_no_second_history(fleet, t
     assert [fleet.ids(host) for host in HOSTS] == [[1, 2]] * 3
 
 
-def test_empty_nodes_stand_in_for_a_machine_that_died_in_a_power_cut(fleet, tmp_path):
+def serves_beside_an_empty_machine(fleet, host):
+    def all_have_answered(waiting):
+        return waiting.count("empty or damaged") == 2 and "does not answer" not in waiting
+
+    fleet.await_status(
+        host, lambda status: status["serving"] or all_have_answered(status["log"]["waiting"])
+    )
+    time.sleep(2)  # A few more elections.
+    return fleet.await_status(host, bool)["serving"]
+
+
+def lose_two_seats_in_a_power_cut(fleet, tmp_path):
+    """Returns a host that has kept its disk."""
     fleet.start(*HOSTS, found=True)
-    dead = seats(fleet.await_seats([1, 2, 2], 6)).most_common(1)[0][0]
+    dead, other, _ = dict(seats(fleet.await_seats([1, 2, 2], 6)).most_common())
     fleet.write(1)
     fleet.cut_power(*HOSTS)
     shutil.rmtree(tmp_path / dead)
     fleet.start(*HOSTS)
-    assert fleet.ids(dead) == [1]
+    return other
 
 
-def test_the_log_waits_if_one_machine_is_empty_and_another_was_put_back(fleet, tmp_path):
+@pytest.mark.known_issue("promise-200", raises=AssertionError)
+def test_empty_nodes_stand_in_for_a_machine_that_died_in_a_power_cut(fleet, tmp_path):
+    host = lose_two_seats_in_a_power_cut(fleet, tmp_path)
+    assert serves_beside_an_empty_machine(fleet, host) and fleet.ids(host) == [1]
+
+
+def test_trusted_disks_go_on_without_a_machine_that_died_in_a_power_cut(fleet, tmp_path):
+    host = lose_two_seats_in_a_power_cut(fleet, tmp_path)
+    assert not serves_beside_an_empty_machine(fleet, host)
+    subprocess.run(fleet.line(host, "trust-disks", "--accept-loss"), check=True)
+    assert fleet.ids(host) == [1]
+
+
+@pytest.mark.parametrize("is_rebooted", [True, False])
+def test_the_log_waits_if_one_machine_is_empty_and_another_was_put_back(
+    fleet, tmp_path, is_rebooted
+):
     fleet.start(*HOSTS, found=True)
     emptied, old, third = dict(seats(fleet.await_seats([1, 2, 2], 6)).most_common())
     fleet.write(1)
-    fleet.cut_power(*HOSTS)
+    if is_rebooted:
+        fleet.cut_power(third)
+    else:
+        fleet.stop(third)
+    fleet.stop(old)
     shutil.copytree(tmp_path / old, tmp_path / "image")
-    fleet.start(*HOSTS)
-    epoch = fleet.await_seats([1, 2, 2], 6)["epoch"]
-    for landmark in (tmp_path / third).rglob("commit-log-voters"):
-        wait_until(lambda: int.from_bytes(landmark.read_bytes()[-8:], "little") >= epoch)
-    fleet.cut_power(third)
+    fleet.start(old)
+    fleet.await_status(old, lambda status: status["serving"])
     with fleet.machines.connect(old) as db:
         db.table("t").write([{"id": 2}])
     fleet.cut_power(emptied, old)
-    shutil.rmtree(tmp_path / emptied)
-    (tmp_path / old).rename(tmp_path / "newer")
+    (tmp_path / emptied).rename(tmp_path / "mislaid")
+    shutil.rmtree(tmp_path / old)
     (tmp_path / "image").rename(tmp_path / old)
     fleet.start(*HOSTS)
-    status = fleet.await_status(
-        third, lambda status: status["serving"] or "behind the others" in status["log"]["waiting"]
-    )
-    assert not status["serving"]
-    fleet.cut_power(old)
-    shutil.rmtree(tmp_path / old)
-    (tmp_path / "newer").rename(tmp_path / old)
-    fleet.start(old)
+    assert not serves_beside_an_empty_machine(fleet, third)
+    fleet.cut_power(emptied)
+    shutil.rmtree(tmp_path / emptied)
+    (tmp_path / "mislaid").rename(tmp_path / emptied)
+    fleet.start(emptied)
     assert fleet.ids(third) == [1, 2]
 
 
