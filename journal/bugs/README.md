@@ -614,3 +614,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-556: A user's repeated large changes swelled the log's history](hang-556-large-changes-swelled-the-history.md)
 - [hole-583: A failed save or load kept erased records past a purge](hole-583-a-failed-save-kept-erased-records.md)
 - [promise-584: A tag took the lease from a reader at its number](promise-584-a-tag-took-a-readers-lease.md)
+- [hang-632: A stream with transactions and many partitions never caught up](hang-632-a-stream-with-transactions-fell-behind.md)
+- [hang-633: A first reading stopped if its log started above offset 0](hang-633-a-first-reading-above-offset-zero.md)
+- [loss-630: The log still lost a write beside an emptied machine](loss-630-an-empty-machine-counted-as-one-loss.md)
+- [loss-631: A stream of 0.4 passed a tombstone that went during the upgrade](loss-631-an-upgraded-stream-passed-a-gap.md)

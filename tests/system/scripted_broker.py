@@ -98,8 +98,9 @@ class Partition:
 
 
 class ScriptedBroker(socketserver.ThreadingTCPServer):
-    def __init__(self, host="127.0.0.1"):
-        super().__init__((host, 0), ScriptedHandler)
+    def __init__(self, host="127.0.0.1", port=0):
+        self.allow_reuse_address = port != 0
+        super().__init__((host, port), ScriptedHandler)
         self.address, self.partitions = f"{host}:{self.server_address[1]}", [Partition()]
         self.cluster_id = "scripted"
         self.listeners = []  # One for each broker of its cluster. The first leads.

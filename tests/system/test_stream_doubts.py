@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import wait_until
-from scripted_broker import Partition, ScriptedBroker
+from scripted_broker import Partition, ScriptedBroker, ScriptedHandler
 from test_http import Api
 from test_node_memory import staying_within_budget
 from test_streams import COLUMNS, Stream, records
@@ -188,6 +188,34 @@ def test_the_gaps_of_transactions_stop_no_partition(stream, broker, settings):
             commit(log, n)
             log.end_transaction(2, commits=False)
     assert stream.stop_before(log.end) is None and stream.numbers() == list(range(300))
+
+
+def test_the_gaps_of_many_partitions_are_read_again_together(stream, broker, monkeypatch):
+    def fetch(handler, version, body):
+        if body[16] == 0:  # It asks for aborted records too.
+            widths.append(len(body[27 + len(TOPIC) :]) // 16)
+        return answer(handler, version, body)
+
+    answer, widths = ScriptedHandler.fetch, []
+    monkeypatch.setattr(ScriptedHandler, "fetch", fetch)
+    broker.settings, broker.partitions = None, [log_of({"n": 0}) for _ in range(40)]
+    catch_up(stream, broker)
+    overtaken = (3, 16, 39)
+    with nodes_down(stream):
+        for number, log in enumerate(broker.partitions):
+            commit(log, 1, 2, 3)
+            log.append(... if number in overtaken else {"n": 4}, {"n": 5})
+    stream.reach(*[6 if number in overtaken else 9 for number in range(40)])
+    assert all("tombstones" in stream.stop_of(number) for number in overtaken)
+    assert max(widths) > 1
+
+
+@pytest.mark.parametrize("start", [0, 2])
+def test_a_first_reading_passes_old_gaps_wherever_its_log_starts(stream, broker, start):
+    broker.settings = compacted(1)
+    broker.partitions = [log_of(..., ..., {"n": 0}, ..., {"n": 1}, start=start)]
+    stream.add(broker)
+    assert stream.stop_before(5) is None and stream.numbers() == [0, 1]
 
 
 @pytest.mark.parametrize("is_gained", [False, True], ids=["unread", "gained"])

@@ -31,8 +31,6 @@ class BacklogAge {
   void assume(int64_t timestamp);
   // The reader is at `position`, and the partition ended at `end` so long ago.
   void note(int64_t position, int64_t end, Duration ago);
-  // It counts only if the stream's beginning has left none.
-  void assume_first_end(int64_t end) { caught_up_.first_end = caught_up_.first_end.value_or(end); }
   // Nothing has been taken yet, so the deletes from before the stream began cannot have been
   // missed.
   void begin_first_reading() { first_reading_ = calendar_now(); }

@@ -158,8 +158,9 @@ struct KafkaClient::Impl {
     return KafkaEvent{.kind = kUnproven, .partition = partition, .fingerprint = *unknown};
   }
 
-  std::optional<KafkaEvent> objection_to_gaps(int32_t partition,
-                                              const KafkaVerifier::Claim& claim) {
+  // It is from the first gap that may have held a tombstone.
+  std::optional<BacklogAge::Doubt> doubt_about(int32_t partition,
+                                               const KafkaVerifier::Claim& claim) {
     const BacklogAge& backlog = cursors.at(partition).backlog;
     if (!first_gap(claim, 0) || backlog.is_new()) return std::nullopt;
     if (settings_asked < Clock::now() - kSettingsLife) {
@@ -167,16 +168,35 @@ struct KafkaClient::Impl {
       settings_asked = Clock::now();
     }
     const auto doubt = backlog.doubt_about_gaps(topic_settings);
-    std::optional<Gap> gap = doubt ? first_gap(claim, doubt->from) : std::nullopt;
+    const std::optional<Gap> gap = doubt ? first_gap(claim, doubt->from) : std::nullopt;
     if (!gap) return std::nullopt;
+    return BacklogAge::Doubt{std::max(gap->offsets.begin, doubt->from), doubt->reason};
+  }
+
+  std::vector<KafkaEvent> objections_to_gaps(const std::vector<int32_t>& partitions,
+                                             const Claims& claims) {
+    std::vector<KafkaEvent> objections;
+    OffsetSpans spans;
+    std::map<int32_t, std::string> reasons;
+    for (const int32_t partition : partitions) {
+      auto doubt = capture([&] { return doubt_about(partition, claims.at(partition)); });
+      if (!doubt) objections.push_back(failure(partition, doubt.error().what()));
+      if (!doubt || !*doubt) continue;
+      spans[partition] = {(*doubt)->from, claims.at(partition).offsets.end};
+      reasons[partition] = (*doubt)->reason;
+    }
+    if (spans.empty()) return objections;
     if (!hole_finder)
       hole_finder.emplace(source, room, kHoleFetchWait, KafkaConsumer::Sees::kAborted);
-    const std::optional<int64_t> hole = hole_finder->first_hole(
-        partition, {std::max(gap->offsets.begin, doubt->from), claim.offsets.end});
+    for (auto& [partition, hole] : hole_finder->first_holes(spans)) {
+      if (!hole) objections.push_back(failure(partition, hole.error().what()));
+      if (!hole || !*hole) continue;
+      if (const std::optional<Gap> gap = first_gap(claims.at(partition), **hole))
+        objections.push_back(
+            {kOldGap, partition, gap->offsets.end, {}, reasons.at(partition), gap->anchor});
+    }
     holes_sought = Clock::now();
-    gap = hole ? first_gap(claim, *hole) : std::nullopt;
-    if (!gap) return std::nullopt;
-    return KafkaEvent{kOldGap, partition, gap->offsets.end, {}, doubt->reason, gap->anchor};
+    return objections;
   }
 
   void accept(int32_t partition, const KafkaVerifier::Claim& claim, Time began,
@@ -207,6 +227,7 @@ struct KafkaClient::Impl {
       events.push_back(objection);
     };
     const Time began = Clock::now();
+    std::vector<int32_t> verified;
     for (auto& [partition, verdict] : verifier.verify(claims)) {
       const KafkaVerifier::Claim& claim = claims.at(partition);
       if (const auto objection = objection_to(partition, claim.offsets.begin, verdict)) {
@@ -221,19 +242,17 @@ struct KafkaClient::Impl {
                       {.kind = kEmptied, .partition = partition, .fingerprint = anchor});
         if (claim.records.empty()) cursor.last = anchor;
       }
-      if (const auto end = verifier.consumer().end_of(partition))
-        cursor.backlog.assume_first_end(*end);
-      if (claim.offsets.begin == 0) cursor.backlog.begin_first_reading();
+      if (!claim.anchor) cursor.backlog.begin_first_reading();
       cursor.backlog.assume(verdict->anchor_time);
       // Ahead of the records, which may commit though the partition then stops.
       if (const auto news = cursor.backlog.news(/*has_moved=*/false))
         events.insert(events.begin(),
                       {.kind = kCaughtUp, .partition = partition, .caught_up = *news});
-      auto objection =
-          capture(std::bind_front(&Impl::objection_to_gaps, this, partition, std::cref(claim)));
-      if (!objection) object(failure(partition, objection.error().what()));
-      if (objection && *objection) object(**objection);
-      accept(partition, claim, began, reading);
+      verified.push_back(partition);
+    }
+    std::ranges::for_each(objections_to_gaps(verified, claims), object);
+    for (const int32_t partition : verified) {
+      accept(partition, claims.at(partition), began, reading);
     }
     if (holes_sought < began - kHoleFinderLife) hole_finder.reset();
   }
@@ -282,6 +301,9 @@ void KafkaClient::start(const StreamInfo& stream, int32_t partition, Time seen) 
     cursor.backlog = BacklogAge(stream.caught_up.at(partition));
   } else if (cursor.position == 0) {  // The topic has gained it, or the stream is of 0.4.
     cursor.backlog = BacklogAge::undated();
+  } else {  // Its anchor will date it, but none of its backlog is known to be from before the
+            // stream.
+    cursor.backlog = BacklogAge(CatchUp{.first_end = cursor.position});
   }
   impl_->consumer.start(partition, cursor.position);
   impl_->cursors[partition] = cursor;

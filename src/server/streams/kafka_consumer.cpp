@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
 #include <span>
 
 #include "base/checksum.h"
@@ -22,6 +23,9 @@ constexpr uint64_t kBytesPerQueuedRecord = 512;
 constexpr uint64_t kUnpackedPerFetchedByte = 256;
 constexpr uint64_t kLeastFetchBytes = 2 << 10;
 constexpr uint64_t kLeastPartitionFetchBytes = 64;
+// Holes are sought in so many partitions at once. Each has a queue, and they share the room.
+constexpr size_t kHoleSearches = 16;
+constexpr int kStallMilliseconds = 100;
 
 // Others could load code into a node, run a command, or undo what exactly-once rests on.
 constexpr std::string_view kAllowedProperties[] = {"client.id",
@@ -54,15 +58,16 @@ std::map<std::string, std::string> properties_for(const KafkaSource& source, Fet
                 fmt::join(kAllowedProperties, ", "));
   }
   // A broker sends its first batch whole, however little is asked for.
-  const uint64_t queue_bytes = room.queue_bytes;
   const uint64_t fetch_bytes =
-      std::max(queue_bytes / kUnpackedPerFetchedByte,
+      std::max(room.queue_bytes / kUnpackedPerFetchedByte,
                kLeastFetchBytes + room.partitions * kLeastPartitionFetchBytes);
+  const bool seeks_holes = sees == KafkaConsumer::Sees::kAborted;
+  const size_t at_once = seeks_holes ? std::min(room.partitions, kHoleSearches) : room.partitions;
+  const uint64_t queue_bytes = room.queue_bytes / (seeks_holes ? at_once : 1);
   std::map<std::string, std::string> all = source.properties;
   all.insert({{"bootstrap.servers", source.brokers},
               {"client.id", "chunkwise"},
-              {"isolation.level",
-               sees == KafkaConsumer::Sees::kCommitted ? "read_committed" : "read_uncommitted"},
+              {"isolation.level", seeks_holes ? "read_uncommitted" : "read_committed"},
               {"consume.callback.max.messages", "1"},
               {"auto.offset.reset", "error"},
               {"enable.partition.eof", "true"},
@@ -78,7 +83,7 @@ std::map<std::string, std::string> properties_for(const KafkaSource& source, Fet
               {"reconnect.backoff.max.ms", "2000"},
               {"fetch.max.bytes", fmt::to_string(fetch_bytes)},
               {"message.max.bytes", fmt::to_string(fetch_bytes)},  // The least for the above.
-              {"max.partition.fetch.bytes", fmt::to_string(fetch_bytes / room.partitions)},
+              {"max.partition.fetch.bytes", fmt::to_string(fetch_bytes / at_once)},
               {"queued.min.messages", fmt::to_string(1 + queue_bytes / kBytesPerQueuedRecord)},
               {"queued.max.messages.kbytes", fmt::to_string(1 + (queue_bytes >> 10))}});
   return all;
@@ -243,9 +248,30 @@ KafkaConsumer::Message KafkaConsumer::next(Duration wait) {
   }
 }
 
+std::map<int32_t, Result<std::optional<int64_t>>> KafkaConsumer::first_holes(
+    const OffsetSpans& spans) {
+  std::map<int32_t, Result<std::optional<int64_t>>> holes;
+  std::deque<rd_kafka_resp_err_t> starts;  // Of this partition, and those that are fetched with it.
+  auto ahead = spans.begin();
+  for (const auto& span : spans) {
+    for (; ahead != spans.end() && starts.size() < kHoleSearches; ++ahead) {
+      const bool fails =
+          rd_kafka_consume_start(topic_.get(), ahead->first, ahead->second.begin) != 0;
+      starts.push_back(fails ? rd_kafka_last_error() : RD_KAFKA_RESP_ERR_NO_ERROR);
+    }
+    const auto search = [&] {
+      require(starts.front());
+      return read_to_hole(span.first, span.second);
+    };
+    holes.emplace(span.first, capture(search));
+    starts.pop_front();
+  }
+  return holes;
+}
+
 // librdkafka hands out no marker. But a call with a callback serves one at a time, and a marker
 // then moves the position.
-std::optional<int64_t> KafkaConsumer::first_hole(int32_t partition, OffsetSpan offsets) {
+std::optional<int64_t> KafkaConsumer::read_to_hole(int32_t partition, OffsetSpan offsets) {
   using Served = std::optional<std::pair<rd_kafka_resp_err_t, int64_t>>;
   Served served;
   const auto serve = [&](int wait) {
@@ -258,15 +284,19 @@ std::optional<int64_t> KafkaConsumer::first_hole(int32_t partition, OffsetSpan o
   const Owned<rd_kafka_topic_partition_list_t> list(rd_kafka_topic_partition_list_new(1),
                                                     rd_kafka_topic_partition_list_destroy);
   const auto* position = rd_kafka_topic_partition_list_add(list.get(), name_.c_str(), partition);
-  if (rd_kafka_consume_start(topic_.get(), partition, offsets.begin) != 0)
-    require(rd_kafka_last_error());
+  const auto serve_next = [&] {
+    if (serve(kStallMilliseconds)) return true;
+    // Once a queue has been full, librdkafka sleeps for a second unless it has a request to send.
+    bounds({partition});
+    return serve(kAnswerMilliseconds);
+  };
   const absl::Cleanup stop = [&] {
     rd_kafka_consume_stop(topic_.get(), partition);
     while (serve(0)) {
     }
   };
   while (offsets.begin < offsets.end) {
-    if (!serve(kAnswerMilliseconds)) {
+    if (!serve_next()) {
       if (!is_busy()) require(RD_KAFKA_RESP_ERR__TIMED_OUT);
     } else if (!served) {
       rd_kafka_position(client_.get(), list.get());

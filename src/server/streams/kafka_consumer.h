@@ -8,6 +8,7 @@
 #include <mutex>
 #include <set>
 
+#include "io/task.h"
 #include "server/streams/kafka_traffic.h"
 #include "server/streams/topic_survey.h"
 
@@ -47,9 +48,9 @@ class KafkaConsumer {
   // A committed record, an end or an error of a started partition. Null if none comes in time.
   Message next(Duration wait);
 
-  // The first of these offsets that has neither a record nor a transaction's marker. It must see
-  // aborted records too, and must not have started the partition. Throws kUnavailable.
-  std::optional<int64_t> first_hole(int32_t partition, OffsetSpan offsets);
+  // For each partition, the first of these offsets that has neither a record nor a transaction's
+  // marker. It must see aborted records too, and must not have started the partitions.
+  std::map<int32_t, Result<std::optional<int64_t>>> first_holes(const OffsetSpans& spans);
 
   // As of the last fetch, if there has been one.
   std::optional<int64_t> end_of(int32_t partition) const;
@@ -59,6 +60,7 @@ class KafkaConsumer {
 
  private:
   static void note_error(rd_kafka_t* client, int code, const char* reason, void* self);
+  std::optional<int64_t> read_to_hole(int32_t partition, OffsetSpan offsets);
   void watch_traffic(rd_kafka_conf_t* settings);
   Owned<const rd_kafka_metadata_t> metadata();
   // `request` gets the milliseconds that it may wait.
