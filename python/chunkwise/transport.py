@@ -45,6 +45,7 @@ MAX_PAUSE = 0.25
 MOMENT = 0.1  # An attempt with less time left may fail for that alone.
 MAX_IDLE_CONNECTIONS = 64  # For each node.
 FEW_NODES = 8
+SLOW_LINK = "the write was still crossing a slow link"
 LEARN_INTERVAL = 5.0  # Seconds between a busy client's questions for new nodes.
 
 
@@ -235,6 +236,7 @@ class Transport:
         tried: set[str] = set()
         cause: Exception | None = None
         silent = None
+        slow_links = 0
         labels = map(f"{secrets.randbits(64) | 1}.{{}}".format, itertools.count())
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
@@ -257,6 +259,9 @@ class Transport:
                 if error.final:
                     raise
                 unanswered |= isinstance(error, OutcomeUnknown)
+                slow_links += SLOW_LINK in str(error)
+                if slow_links > 1:  # So it is not one node's, and short attempts only waste time.
+                    share = timeout
                 if remaining > MOMENT or not isinstance(cause, Error):
                     cause = error
                 if isinstance(error, _Overtaken):

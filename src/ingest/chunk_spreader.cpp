@@ -1,5 +1,7 @@
 #include "ingest/chunk_spreader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "cluster/spread.h"
 
@@ -25,6 +27,11 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& heal
           std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * options.usual_wait)) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
+  absl::Cleanup give_up = [this] {
+    for (const Copy& copy : copies_) {
+      withdraw(copy);
+    }
+  };
   while (!is_quorum(view_, synced(), wanted_, eligible_)) {
     if (env_.now() >= deadline) throw unavailable_error();
     size_t useful = count(Progress::kSynced);
@@ -38,7 +45,7 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
                spread_with(view_.layout(), holders, node) == spread_of(view_.layout(), holders);
       });
     }
-    while (useful + count(Progress::kSent) < wanted_ && send_to_another()) {
+    while (useful + count(Progress::kSent) < wanted_ && !is_link_full() && send_to_another()) {
     }
     auto done = co_await calls_.next_until(std::min(deadline, env_.now() + patience_));
     if (done) {
@@ -58,6 +65,7 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
       }
     }
   }
+  std::move(give_up).Cancel();
   co_return StoredChunk{with_holders(), witnesses_};
 }
 
@@ -69,6 +77,19 @@ Task<> ChunkSpreader::finish() {
     record(done->index, done->result);
   }
   mark_waiting_slow();
+}
+
+// If that many copies all crawl, the slow link is most likely this node's, and another would only
+// take a share of it.
+bool ChunkSpreader::is_link_full() const {
+  const auto crawls = [](const Copy& copy) {
+    return copy.is_open() && copy.transfer.may_be_moving();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(copies_, crawls), kCopies);
+}
+
+void ChunkSpreader::withdraw(const Copy& copy) {
+  env_.rpc().withdraw(copy.transfer.peer(), encode(info_));
 }
 
 bool ChunkSpreader::send_to_another() {
@@ -105,7 +126,7 @@ bool ChunkSpreader::send_to_another() {
   });
   if (best == candidates_.end()) return false;
   if (is_extra) CW_PROBE("ingest.extra_holder");
-  copies_.push_back({*best});
+  copies_.push_back({*best, {env_, view_.address_of(*best), chunk_->bytes.size()}});
   calls_.add(env_.rpc().call(view_.address_of(*best), chunk_, 1s + 8 * patience_));
   candidates_.erase(best);
   return true;
@@ -119,6 +140,7 @@ void ChunkSpreader::record(size_t index, Result<Incarnation>& result) {
     return;
   }
   health_.shun(copy.node);
+  withdraw(copy);
   last_failure_ = result.error().what();
 }
 
@@ -163,6 +185,12 @@ ChunkInfo ChunkSpreader::with_holders() const {
 }
 
 Error ChunkSpreader::unavailable_error() const {
+  const auto moves = [](const Copy& copy) { return copy.is_open() && copy.transfer.is_moving(); };
+  if (std::ranges::any_of(copies_, moves)) {
+    // The Python client knows these words.
+    return {ErrorCode::kUnavailable,
+            "the write was still crossing a slow link between nodes; give it a longer timeout"};
+  }
   const std::string cause = last_failure_.empty() ? "" : ": " + last_failure_;
   if (count(Progress::kSynced) >= majority_of(wanted_)) {
     return {ErrorCode::kUnavailable,

@@ -6,6 +6,7 @@
 #include "cluster/commands.h"
 #include "cluster/peer_health.h"
 #include "ingest/chunk_calls.h"
+#include "ingest/transfer.h"
 
 namespace chunkwise {
 
@@ -27,7 +28,7 @@ class ChunkSpreader {
   ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health,
                 std::vector<NodeId> candidates, StoreChunk chunk, Options options);
 
-  // Throws kUnavailable.
+  // Throws kUnavailable, and then sends no more of any copy.
   Task<StoredChunk> reach_majority(Time deadline);
   // Lets the remaining copies finish, or time out.
   Task<> finish();
@@ -36,10 +37,15 @@ class ChunkSpreader {
   enum class Progress : uint8_t { kSynced, kSent, kSlow, kFailed };
   struct Copy {
     NodeId node;
+    Transfer transfer;
     Progress progress = Progress::kSent;
+
+    bool is_open() const { return progress == Progress::kSent || progress == Progress::kSlow; }
   };
 
+  bool is_link_full() const;
   bool send_to_another();
+  void withdraw(const Copy& copy);
   void record(size_t index, Result<Incarnation>& result);
   void mark_waiting_slow();
   size_t count(Progress progress) const;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "ingest/chunk_holder.h"
 #include "ingest/offload.h"
+#include "ingest/transfer.h"
 
 namespace chunkwise {
 namespace {
@@ -54,6 +55,7 @@ class Fetcher::Gathering {
   struct Asked {
     NodeId holder;
     std::vector<size_t> chunks;  // Emptied when it answers.
+    Transfer transfer;
   };
 
   const CommittedChunk& chunk_at(size_t index) const {
@@ -88,10 +90,12 @@ class Fetcher::Gathering {
 
   void ask(NodeId holder, std::vector<size_t> chunks) {
     ReadSlices request{{}, keys_};
+    uint64_t bytes = 0;
     for (const size_t index : chunks) {
+      bytes += chunk_at(index).info.bytes;
       request.chunks.push_back({chunk_at(index).info.id, chunk_at(index).skipped});
     }
-    asked_.push_back({holder, std::move(chunks)});
+    asked_.push_back({holder, std::move(chunks), {fetcher_.env_, *address_of(holder), bytes}});
     calls_.add(fetcher_.read_slices(*address_of(holder), std::move(request), 1s + 8 * patience_));
   }
 
@@ -139,10 +143,18 @@ class Fetcher::Gathering {
 
   void hedge() {
     CW_PROBE("ingest.slow_holder_hedged");
+    std::map<size_t, int> crawling;
     for (const Asked& asked : asked_) {
       if (!asked.chunks.empty()) fetcher_.health_.shun(asked.holder);
+      if (!asked.transfer.may_be_moving()) continue;
+      for (const size_t index : asked.chunks) {
+        ++crawling[index];
+      }
     }
-    ask_about(still_needed());
+    // If it crawls from two holders, the slow link is most likely this node's.
+    std::vector<size_t> chunks = still_needed();
+    std::erase_if(chunks, [&](size_t index) { return crawling[index] >= 2; });
+    ask_about(chunks);
   }
 
   // Only suspects could still supply what is needed.

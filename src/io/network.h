@@ -12,6 +12,7 @@ namespace chunkwise {
 using Address = std::string;
 
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
+inline constexpr size_t kMaxOvertakingBytes = size_t{32} << 10;
 
 // A message arrives whole and unchanged, or not at all; late, twice or out of order is possible.
 // Small messages overtake large ones.
@@ -32,6 +33,8 @@ class Network {
   virtual const Address& address() const = 0;
   // False if too much is already queued for `to`. Never calls the receiver before it returns.
   virtual bool send(const Address& to, Bytes message) = 0;
+  // Sends no more of the large messages to `to` that have this beginning. They may still arrive.
+  virtual void withdraw(const Address& /*to*/, std::string_view /*beginning*/) {}
   // For how long, in all, large messages have been moving to or from `peer`.
   virtual Duration transfer_time(const Address& /*peer*/) const { return {}; }
   virtual void set_receiver(Receiver* receiver) = 0;

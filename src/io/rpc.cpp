@@ -59,6 +59,8 @@ class Rpc::Impl final : public Network::Receiver {
   }
   ~Impl() { network_.set_receiver(nullptr); }
 
+  Network& network() const { return network_; }
+
   Task<Bytes> call(Address to, std::string_view method, Bytes request, Duration timeout,
                    Manner manner) {
     require_fit(request, method);
@@ -268,6 +270,14 @@ Rpc::Rpc(Scheduler& scheduler, Network& network, uint64_t first_call)
     : impl_(std::make_unique<Impl>(scheduler, network, first_call)) {}
 
 Rpc::~Rpc() = default;
+
+void Rpc::withdraw(const Address& to, std::string_view beginning) {
+  impl_->network().withdraw(to, beginning);
+}
+
+Duration Rpc::transfer_time(const Address& peer) const {
+  return impl_->network().transfer_time(peer);
+}
 
 const RpcStatistics& Rpc::statistics() const {
   return impl_->statistics;

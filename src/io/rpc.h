@@ -82,6 +82,10 @@ class Rpc {
     notify_bytes(to, Request::kMethod, encode(request));
   }
 
+  // As in Network. A request begins with its first field, encoded.
+  void withdraw(const Address& to, std::string_view beginning);
+  Duration transfer_time(const Address& peer) const;
+
   const RpcStatistics& statistics() const;
 
  private:

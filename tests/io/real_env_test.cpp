@@ -239,6 +239,28 @@ TEST(Frames, OnASlowLinkASmallMessageWaitsForLittleOfALargeOne) {
   EXPECT_EQ(reader.read(rest), large);
 }
 
+TEST(Frames, WithdrawnMessagesAndReceiptsLeaveTheOthersWhole) {
+  const ClusterId cluster{7};
+  const Bytes kept(100'000, 'k');
+  const Bytes huge(3 << 20, 'h');
+  FrameWriter writer(cluster);
+  ASSERT_TRUE(writer.add(Bytes(200'000, 'w')) && writer.add(kept) &&
+              writer.add(Bytes(300'000, 'w')) && writer.add(huge));
+  Bytes wire = writer.take(8000);
+  writer.withdraw("ww");
+  writer.add_receipt();
+  while (writer.has_large()) {
+    wire += writer.take(8000);
+  }
+  EXPECT_LT(wire.size(), kept.size() + huge.size() + 20'000);
+  FrameReader reader(cluster);
+  std::string_view rest = wire;
+  EXPECT_TRUE(reader.read(rest) == kept);
+  EXPECT_TRUE(reader.take_receipt());
+  EXPECT_TRUE(reader.read(rest) == huge);
+  EXPECT_FALSE(reader.take_receipt() || reader.has_large());
+}
+
 TEST(Frames, AnyCutGivesTheSameMessagesAndAnyFlipIsCaught) {
   const ClusterId cluster{7};
   FrameWriter writer(cluster);

@@ -1,6 +1,6 @@
 #include "io/real/frames.h"
 
-#include <utility>
+#include <span>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -11,7 +11,8 @@ namespace {
 
 constexpr size_t kFrameBytes = size_t{128} << 10;
 // Each lane's largest message, and how much may wait in it.
-constexpr std::array<size_t, kLanes> kLargestMessage = {32 << 10, 2 << 20, kMaxMessageBytes};
+constexpr std::array<size_t, kLanes> kLargestMessage = {kMaxOvertakingBytes, 2 << 20,
+                                                        kMaxMessageBytes};
 constexpr std::array<size_t, kLanes> kLaneCapacity = {16 << 20, 128 << 20, 2 * kMaxMessageBytes};
 
 size_t lane_of(size_t message_size) {
@@ -24,6 +25,11 @@ size_t lane_of(size_t message_size) {
 FrameHeader header_for(std::string_view payload, size_t message_size, ClusterId cluster) {
   return {static_cast<uint32_t>(payload.size()), static_cast<uint32_t>(message_size),
           checksum(payload, cluster.value ^ message_size)};
+}
+
+void append_frame(Bytes& out, std::string_view payload, size_t message_size, ClusterId cluster) {
+  const FrameHeader header = header_for(payload, message_size, cluster);
+  out.append(reinterpret_cast<const char*>(&header), sizeof header).append(payload);
 }
 
 std::string_view take_up_to(std::string_view& input, size_t size) {
@@ -43,16 +49,30 @@ bool FrameWriter::add(Bytes message) {
   return true;
 }
 
+void FrameWriter::withdraw(std::string_view beginning) {
+  for (Lane& lane : std::span(lanes_).subspan(1)) {
+    if (lane.sent_of_first > 0 && lane.messages.front().starts_with(beginning)) {
+      append_frame(withdrawals_, {}, lane.messages.front().size(), cluster_);
+      lane.sent_of_first = 0;
+    }
+    std::erase_if(lane.messages, [&](const Bytes& message) {
+      if (!message.starts_with(beginning)) return false;
+      lane.bytes -= message.size();
+      return true;
+    });
+  }
+}
+
 Bytes FrameWriter::take(size_t most) {
   const size_t frame_bytes = std::min(most, kFrameBytes);
-  Bytes out;
+  Bytes out = std::exchange(withdrawals_, {});
+  if (std::exchange(owes_receipt_, false)) append_frame(out, {}, 1, cluster_);
   for (Lane& lane : lanes_) {
     const size_t turn_end = out.size() + frame_bytes;
     while (!lane.messages.empty() && out.size() < turn_end) {
       const std::string_view message = lane.messages.front();
       const std::string_view payload = message.substr(lane.sent_of_first, frame_bytes);
-      const FrameHeader header = header_for(payload, message.size(), cluster_);
-      out.append(reinterpret_cast<const char*>(&header), sizeof header).append(payload);
+      append_frame(out, payload, message.size(), cluster_);
       lane.sent_of_first += payload.size();
       if (lane.sent_of_first < message.size()) continue;
       lane.bytes -= message.size();
@@ -84,6 +104,12 @@ std::optional<Bytes> FrameReader::read(std::string_view& input) {
     }
     header_bytes_read_ = payload_bytes_read_ = 0;
     if (message.size() == header_.message_size) return std::exchange(message, {});
+    if (header_.size > 0) continue;
+    if (lane_of(header_.message_size) == 0) {
+      has_receipt_ = true;
+    } else {
+      Bytes().swap(message);
+    }
   }
   return std::nullopt;
 }

@@ -6,6 +6,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "base/fields.h"
 #include "base/ids.h"
@@ -14,6 +15,8 @@ namespace chunkwise {
 
 inline constexpr size_t kLanes = 3;
 
+// A frame without payload, but for that of an empty message, is a signal. In the first lane it is a
+// receipt, and in the others it withdraws the message that has begun.
 struct FrameHeader {
   uint32_t size = 0;          // Of the payload that follows.
   uint32_t message_size = 0;  // It also decides the lane.
@@ -26,6 +29,10 @@ class FrameWriter {
 
   // False if the message's lane is full.
   bool add(Bytes message);
+  // Drops the large messages that have this beginning, even one that is partly sent.
+  void withdraw(std::string_view beginning);
+  // Tells the other side that more of its large message has arrived.
+  void add_receipt() { owes_receipt_ = true; }
   // Whether a message that may take many frames is waiting.
   bool has_large() const { return lanes_[1].bytes + lanes_[2].bytes > 0; }
   // The next frames to send, about `most` bytes from every lane; empty if there are none.
@@ -40,6 +47,8 @@ class FrameWriter {
 
   ClusterId cluster_;
   std::array<Lane, kLanes> lanes_;
+  Bytes withdrawals_;
+  bool owes_receipt_ = false;
 };
 
 class FrameReader {
@@ -50,6 +59,8 @@ class FrameReader {
   bool has_large() const { return !partial_[1].empty() || !partial_[2].empty(); }
   // Consumes `input` up to the end of the next message, or all of it. Throws kCorrupt.
   std::optional<Bytes> read(std::string_view& input);
+  // Whether one has been read since the last call.
+  bool take_receipt() { return std::exchange(has_receipt_, false); }
 
  private:
   void begin_frame();
@@ -59,6 +70,7 @@ class FrameReader {
   size_t header_bytes_read_ = 0;
   size_t payload_bytes_read_ = 0;
   std::array<Bytes, kLanes> partial_;
+  bool has_receipt_ = false;
 };
 
 }  // namespace chunkwise

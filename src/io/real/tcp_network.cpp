@@ -15,6 +15,8 @@ constexpr Duration kOpenTimeout = 5s;
 constexpr Duration kQueuedTime = 40ms;
 // A transfer that stands still for longer is not moving.
 constexpr Duration kLongestStep = 1s;
+// The sender cannot see a message move once the kernel or a proxy has taken it, so it is told.
+constexpr Duration kReceiptInterval = 50ms;
 constexpr size_t kNonceBytes = 16;
 
 // Every release must be able to read this, so it never changes.
@@ -66,6 +68,12 @@ bool TcpNetwork::send(const Address& to, Bytes message) {
   route->used = true;
   route->has_output.notify();
   return route->outgoing.add(std::move(message));
+}
+
+void TcpNetwork::withdraw(const Address& to, std::string_view beginning) {
+  for (Connection& connection : connections_) {
+    if (connection.peer == to) connection.outgoing.withdraw(beginning);
+  }
 }
 
 Duration TcpNetwork::transfer_time(const Address& peer) const {
@@ -152,10 +160,21 @@ Task<> TcpNetwork::receive_forever(Handle connection) {
   connection->tasks.spawn(close_on_failure(connection, send_forever(*connection)));
   connection->tasks.spawn(retire_when_idle(*connection));
   FrameReader frames(cluster_);
-  while (true) {
+  for (Time next_receipt; true;) {
     const Time began = Scheduler::current().now();
     std::string_view input = co_await connection->stream->peek();
-    if (frames.has_large()) note_transfer(connection->peer, began);
+    const Time now = Scheduler::current().now();
+    if (frames.has_large()) {
+      note_transfer(connection->peer, began);
+    } else {
+      next_receipt = now + kReceiptInterval;
+    }
+    // Nothing may follow a goodbye: it could reset a connection that still has messages.
+    if (now >= next_receipt && !connection->said_goodbye) {
+      next_receipt = now + kReceiptInterval;
+      connection->outgoing.add_receipt();
+      connection->has_output.notify();
+    }
     const size_t size = input.size();
     connection->used = true;
     while (std::optional<Bytes> message = frames.read(input)) {
@@ -166,6 +185,7 @@ Task<> TcpNetwork::receive_forever(Handle connection) {
         receiver_->on_message(connection->sender, std::move(*message));
       }
     }
+    if (frames.take_receipt()) note_transfer(connection->peer, Time{});
     connection->stream->consume(size);
   }
 }

@@ -28,6 +28,7 @@ class TcpNetwork final : public Network {
 
   const Address& address() const override { return address_; }
   bool send(const Address& to, Bytes message) override;
+  void withdraw(const Address& to, std::string_view beginning) override;
   Duration transfer_time(const Address& peer) const override;
   void set_receiver(Receiver* receiver) override { receiver_ = receiver; }
 
