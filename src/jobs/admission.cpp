@@ -101,8 +101,10 @@ std::optional<Forecast> Admission::Entry::forecast() const {
         user == admission_.users_.end() ? 0 : user->second.running + user->second.waiting);
   };
   Departures::Queue queue{began_};
-  for (const Entry* older : std::ranges::subrange(admission_.entries_.begin(), position_)) {
-    if (group_of(older) == group_of(this)) queue.ahead.push_back(older->began_);
+  std::vector<Time>* side = &queue.ahead;
+  for (const Entry* entry : admission_.entries_) {
+    if (entry == this) side = &queue.behind;
+    if (group_of(entry) == group_of(this)) side->push_back(entry->began_);
   }
   return admission_.departures_.forecast(std::move(queue));
 }

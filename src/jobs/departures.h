@@ -23,6 +23,7 @@ class Departures {
     Time job_began;
     bool is_of_heavy_jobs = false;  // Then the pace of light ones says nothing.
     std::vector<Time> ahead;        // When each began.
+    std::vector<Time> behind;       // Likewise.
     Duration work_in_hand{};
   };
   // Where it is known: a job's own, and what all the unfinished jobs have had.
@@ -39,6 +40,7 @@ class Departures {
 
   // From the pace at which older jobs have left since the queue formed. Those that stayed for less
   // than half of what its middle job has waited passed it by. None while the others are too few.
+  // It is far more hopeful of a queue that hardly any job still joins.
   std::optional<Forecast> forecast(Queue queue) const;
 
  private:

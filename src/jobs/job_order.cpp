@@ -106,12 +106,17 @@ std::optional<Forecast> JobOrder::Claim::forecast(Duration standstill) const {
   Departures::Queue of_heavy{began(), /*is_of_heavy_jobs=*/true};
   for (const auto& [space, other] : order_.jobs_) {
     const Time other_began = order_.began(space, other);
-    if (other_began >= queue.job_began || std::ranges::none_of(other.claims, is_share)) continue;
-    if ((other.is_held && !job_.is_held) || order_.group_of(other) != group) continue;
+    if (std::ranges::none_of(other.claims, is_share) || order_.group_of(other) != group) continue;
+    if (other_began >= queue.job_began) {
+      queue.behind.push_back(other_began);
+      continue;
+    }
+    if (other.is_held && !job_.is_held) continue;
     if (!yields(weight, other.weight(), other.user == job_.user)) continue;
     queue.ahead.push_back(other_began);
     if (other.is_held) of_heavy.ahead.push_back(other_began);
   }
+  of_heavy.behind = queue.behind;
   queue.work_in_hand = of_heavy.work_in_hand = work_in_hand(order_.jobs_);
   const Departures& departures = order_.departures_;
   return std::ranges::max(departures.forecast(queue), departures.forecast(of_heavy), {},

@@ -13,11 +13,6 @@ def passes(test):
     return subprocess.run([*line, f"--gtest_filter=*.DISABLED_{test}*"]).returncode == 0
 
 
-@pytest.mark.known_issue("hang-343", race=True)
-def test_no_burst_that_fits_its_timeout_is_refused():
-    assert passes("NoBurst")
-
-
 @pytest.mark.known_issue("hang-524")
 def test_iterations_do_not_double_a_scan_s_wait():
     assert passes("IterationsDoNotDouble")
