@@ -14,10 +14,31 @@ all of it in its one round, whose piece ran for about a millisecond at most. My 
 
 **Cost.** In each spell of overload, a function's other calls get a driver until a second one has been refused. That was not measured.
 
-**Left.** If the scans' parameters vary, which is usual among many users, lookups are refused as before: `test_a_lookup_is_answered_while_scans_with_various_parameters_are_refused`.
+**Left at first.** If the scans' parameters varied, which is usual among many users, lookups were refused as before: `test_a_lookup_is_answered_while_scans_with_various_parameters_are_refused`.
 
-| option for the rest, none of them built | against it |
+| option for the rest | against it |
 |---|---|
 | judge only exact repeats on arrival | without refusals on arrival the rate under overload [fell from 19.0 to 9.4](../order-across-users.md#overload), and varied scans would have none |
 | let one new call of each function through at a time | scans would nearly always have that place |
 | judge a new call at its first round, when its keys are known but nothing is compiled | probably right. Each refusal then costs a driver's start, so it needs that benchmark on a quiet machine |
+
+## Lookups are no longer refused with the scans
+
+**Only exact repeats are judged on arrival**, the first option. The third would cost a driver for each refusal too.
+
+**The guess was right.** A plan counts whole blocks, so one record of a dear program was taken for 4,096 and queued like a scan. A holder now counts the records of such a share,
+on another thread, if it wants only part of a range and is planned at up to 50,000 (`jobs/few_records.h`). A quick piece of so few records no longer changes the program's pace.
+
+One node with one worker, 20 scans a second with various parameters, a timeout of 6 s, one run each:
+
+| | scans answered | timed out | lookups answered | their median | their slowest |
+|---|--:|--:|--:|--:|--:|
+| before | 92 | 12 | 83 of 100 | 1.49 s | 2.44 s |
+| after | 93 | 0 | 100 | 0.02 s | 0.11 s |
+
+**Test.** `Sharing.ALookupPassesTheRefusedScansOfItsOwnDearProgram`. It fails without the count, and it fails if calls are judged by their code alone.
+
+**Cost.** Each refused call with new parameters costs a driver. Where jobs are so small that drivers are much of their cost, that [once halved](../order-across-users.md#overload) the rate under overload. That benchmark was not run again.
+
+**Still open.** The two tests in `test_open_limits.py` passed when they had three cores to themselves. With six of them and a cluster of seven nodes on those cores, 9 of 18 failed: no lookup was refused, but one missed its 4 s,
+mostly before its loop had begun. So they keep their marks. Nothing is known of a new call until its driver has run.

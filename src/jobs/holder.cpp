@@ -10,6 +10,7 @@
 #include "catalog/intervals.h"
 #include "jobs/arguments.h"
 #include "jobs/checkpoint/young_jobs.h"
+#include "jobs/few_records.h"
 #include "jobs/merge.h"
 #include "jobs/outline.h"
 #include "jobs/pages.h"
@@ -32,6 +33,8 @@ constexpr uint64_t kMemoryPerEarlyMerge = 64;
 constexpr double kLaterSecondsPerByte = 10e-9;
 // A job that has had more of this node is not just passing through.
 constexpr Duration kMostWorkOfPassingLane = 250ms;
+// A piece may take this long whatever its records.
+constexpr Duration kMostOverhead = 8ms;
 
 void add_cut_at_seeds(std::vector<LocalPart>& parts, LocalPart part, const Share& share) {
   for (auto seed = share.seeds.lower_bound(part.view.keys.begin);
@@ -123,6 +126,7 @@ struct HolderRole::Work {
   uint64_t joins = 0;
   bool is_merging = false;
   bool is_cut_short = false;
+  bool has_few_records = false;
   Duration worker_time{};
   size_t lanes = 0;
   std::map<Key, catalog::CopiedRuns> runs;  // By where their piece begins. Few have holders.
@@ -285,8 +289,17 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   const Time planning = context_.env.now();
   work.record_bytes = std::max(context_.programs.bytes_per_record(round),
                                round.source.table ? mean_record_bytes(parts) : 0);
+  const bool reads_whole_blocks =
+      round.source.table || std::ranges::all_of(parts, [&](const LocalPart& part) {
+        const KeySet keys(part.view.keys);
+        return part.whole_range && order.share.keys.intersect(part.view.keys) == keys;
+      });
   work.pieces = plan_pieces(round, order.share, parts, piece_count(work));
   join_uncuttable(round, order.share, work.pieces);
+  if (!reads_whole_blocks) {
+    work.has_few_records = co_await recount_if_few(context_.env, work.pieces,
+                                                   context_.programs.seconds_per_record(round));
+  }
   put_in_turn(work.pieces);
   for (const PlannedPiece& planned : work.pieces) {
     work.unanswered.emplace(planned.piece.interval.begin, planned.piece.interval);
@@ -560,7 +573,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   std::move(count_use).Invoke();
   if (!work.round.source.table) context_.store.note_read(work.round.table, keys, took);
   // A repair stops as soon as it can, which says nothing of the program's pace.
-  if (!work.round.keep_cuts) {
+  const bool is_overhead = work.has_few_records && took < kMostOverhead;
+  if (!work.round.keep_cuts && !is_overhead) {
     const bool is_cut_short = context_.executor.voids_round(result.partial.body) ||
                               context_.ends_round(work.round, result.partial);
     const auto read = static_cast<double>(result.partial.records);

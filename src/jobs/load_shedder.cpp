@@ -13,15 +13,13 @@ constexpr Duration kCheckInterval = 250ms;
 // A job that comes while others are being refused needs time for this many times the forecast.
 // Otherwise all would be let in with nothing to spare, and many refused only after a long wait.
 constexpr int kCautionInOverload = 2;
-constexpr size_t kRememberedCodes = 4096;
+constexpr size_t kRememberedCalls = 4096;
 
 }  // namespace
 
 bool LoadShedder::is_bound_to_queue(const Job& job) const {
-  const auto known = runs_.find(job.code);
-  if (!is_overloaded() || known == runs_.end()) return false;
-  const Runs& runs = known->second;
-  return !runs.has_been_quick && (runs.had_other_inputs || job.inputs == runs.first_inputs) &&
+  const auto known = has_been_quick_.find({job.code, job.inputs});
+  return is_overloaded() && known != has_been_quick_.end() && !known->second &&
          CW_OPTIMISE("refusals_on_arrival");
 }
 
@@ -32,7 +30,7 @@ bool LoadShedder::should_refuse(const Job& job, const Forecast& queue) {
   if (caution * queue.wait + spare <= job.deadline - now) return false;
   if (!is_overloaded()) {
     first_refusal_ = now;
-    runs_.clear();
+    has_been_quick_.clear();
   }
   calm_at_ = std::max(calm_at_, now + queue.wait);
   remember(job, false);
@@ -53,10 +51,8 @@ void LoadShedder::note_answered(const Job& job) {
 }
 
 void LoadShedder::remember(const Job& job, bool was_quick) {
-  if (runs_.size() >= kRememberedCodes) runs_.clear();
-  Runs& runs = runs_.try_emplace(job.code, job.inputs).first->second;
-  runs.had_other_inputs |= job.inputs != runs.first_inputs;
-  runs.has_been_quick |= was_quick;
+  if (has_been_quick_.size() >= kRememberedCalls) has_been_quick_.clear();
+  has_been_quick_[{job.code, job.inputs}] |= was_quick;
 }
 
 }  // namespace chunkwise::jobs

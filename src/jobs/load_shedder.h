@@ -23,8 +23,9 @@ class LoadShedder {
 
   explicit LoadShedder(Env& env) : env_(env) {}
 
-  // Whether others are being refused, and meanwhile the job's code has always had to queue: with
-  // these inputs, or with several. Such a job can be judged before it costs a driver.
+  // Whether others are being refused, and meanwhile the job's code has always had to queue with
+  // these inputs. Such a job can be judged before it costs a driver. With others it may be a
+  // lookup.
   bool is_bound_to_queue(const Job& job) const;
   bool should_refuse(const Job& job, const Forecast& queue);
   // Ends once the job should be refused, with the reason.
@@ -32,12 +33,6 @@ class LoadShedder {
   void note_answered(const Job& job);
 
  private:
-  struct Runs {
-    uint64_t first_inputs = 0;
-    bool had_other_inputs = false;
-    bool has_been_quick = false;
-  };
-
   bool is_overloaded() const { return env_.now() < calm_at_; }
   void remember(const Job& job, bool was_quick);
 
@@ -45,7 +40,7 @@ class LoadShedder {
   // The latest spell of refusals.
   Time first_refusal_;
   Time calm_at_;
-  std::map<uint64_t, Runs> runs_;  // By code.
+  std::map<std::pair<uint64_t, uint64_t>, bool> has_been_quick_;  // By code and inputs.
 };
 
 }  // namespace chunkwise::jobs

@@ -109,6 +109,10 @@ Task<> PieceQueue::Turn::step_aside(Duration patience) {
   free_slot();
 }
 
+double PieceQueue::most_records_of_lookup(double seconds_per_record) {
+  return kLookupSize / size_of({.records = 1, .total = from_seconds(seconds_per_record)});
+}
+
 bool PieceQueue::is_long(const Demand& demand) const {
   return demand.job_size / slots_ > kLongTime && !is_lookup(demand) && !demand.is_relayed;
 }

@@ -66,6 +66,8 @@ class PieceQueue {
   PieceQueue(Env& env, const Crowding& crowding, size_t slots, size_t capacity)
       : env_(env), crowding_(crowding), slots_(slots), capacity_(capacity) {}
 
+  static double most_records_of_lookup(double seconds_per_record);
+
   // Throws kOverloaded if the queue is full, or if the piece is recalled and would have to wait.
   Task<std::unique_ptr<Turn>> enter(Ticket ticket);
   // Has each waiting piece look whether it was recalled.

@@ -13,6 +13,7 @@ struct Kind {
   double share = 0;  // Of the jobs.
   size_t rounds = 1;
   Duration alone{};  // All its rounds on all workers. A lookup reads one account.
+  bool has_various_inputs = false;
 };
 
 const std::vector<Kind> kMix = {{"lookup", 0.2, 2},
@@ -57,6 +58,9 @@ class Analysts {
   Job submit(const Kind& kind, std::string user, Duration timeout = 10min) {
     RoundRequest round{.code = {.program = kind.name}, .keys = KeySet::all()};
     if (kind.alone == 0s) round.keys = KeySet(KeyInterval::with_prefix(cluster_.key(7)));
+    if (kind.has_various_inputs)
+      round.keys =
+          KeySet(KeyInterval{Key(), cluster_.key(kRecords + static_cast<int64_t>(submitted_))});
     return {&kind, cluster_.simulator.now(),
             cluster_.start(++submitted_ % cluster_.size, std::vector(kind.rounds, round),
                            {.timeout = timeout}, std::move(user))};
@@ -185,16 +189,16 @@ TEST(Sharing, InHalfTheTimeThatABurstNeedsOverAQuarterOfItFinishes) {
 
 void expect_a_fitting_burst_to_be_answered(Analysts analysts) {
   const Duration needed = p99_of(analysts.run_burst(100, 10min));
-  EXPECT_TRUE(
-      std::ranges::all_of(analysts.run_burst(100, needed * 4 / 3), &Analysts::Job::is_answered));
+  for (const Analysts::Job& job : analysts.run_burst(100, needed * 4 / 3)) {
+    EXPECT_TRUE(job.is_answered()) << "after " << to_seconds(job.wait()) << " s: " << job.failure();
+  }
 }
 
 TEST(Sharing, ABurstThatFitsItsTimeoutIsNotRefused) {
   expect_a_fitting_burst_to_be_answered(Analysts());
 }
 
-// tests/system/test_bursts.py runs it, as a known issue.
-TEST(Sharing, DISABLED_NoBurstThatFitsItsTimeoutIsRefused) {
+TEST(Sharing, NoBurstThatFitsItsTimeoutIsRefused) {
   for (uint64_t seed = 12; seed > 1 && !HasFailure(); --seed) {
     expect_a_fitting_burst_to_be_answered(Analysts(3, JobCluster::Options().cell_size, seed));
   }
@@ -244,6 +248,21 @@ TEST(Sharing, DISABLED_OverloadIsShedWithAShortTimeoutToo) {
 
 TEST(Sharing, AtTwiceTheCapacityLookupsGetInThoughAllPlacesAreTaken) {
   expect_overload_to_be_shed(3, 30s);
+}
+
+TEST(Sharing, ALookupPassesTheRefusedScansOfItsOwnDearProgram) {
+  const Kind scan{"large", 0, 1, 125ms, /*has_various_inputs=*/true};
+  const Kind lookup{"large"};
+  Analysts analysts;
+  Jobs scans;
+  Jobs lookups;
+  while (lookups.size() < 50) {
+    scans.push_back(analysts.submit(scan, fmt::format("u{}", scans.size()), 6s));
+    analysts.simulator().run_for(scan.alone / 2);
+    if (scans.size() > 250) lookups.push_back(analysts.submit(lookup, "modest", 6s));
+  }
+  EXPECT_LT(to_seconds(p99_of(analysts.finish(lookups))), 0.2);
+  EXPECT_LT(std::ranges::count_if(analysts.finish(scans), &Analysts::Job::is_answered), 250);
 }
 
 TEST(Sharing, FloodsByTwoUsersDelayAThirdByTheirSharesAndDoNotGetItRefused) {
