@@ -9,7 +9,8 @@
 | `csv.writer(out, lineterminator="\n")`, from 3.12 | it quotes any line break | [the same](wrong-20-flags-and-patch-releases.md) for such a field |
 | `first, days = calendar.monthrange(...)`, from 3.12 | the weekday became an `IntEnum` | it is accepted if its function only adds, subtracts, multiplies or compares it, or gives it to `int`, `range` or `day_name` |
 | an enum that mixes in a dataclass, on 3.11 | a member does not keep its arguments | a generated `__init__` only stores them, so they are its fields. The rebuilt class is compared as any other |
+| the same with a written `__init__` that only stores its arguments | the same | its bytecode shows that. One that computes cannot be undone, and stays refused |
 
 The first two rules were checked against 3.14 on [the same inputs](wrong-20-odd-fractions-and-padding.md) as the other watches. From 3.12 on, the text of such an enum's members is another, so it stays refused there.
 
-**Tests.** `times_that_cannot_be_read`, `the_hour_24*`, `base64*` and `weekday_*` in `tests/client/versions.txt`, and `enum_with_a_dataclass*` in `state.txt`.
+**Tests.** `times_that_cannot_be_read`, `the_hour_24*`, `base64*` and `weekday_*` in `tests/client/versions.txt`, and `enum_with_a_dataclass*` in `state.txt`. `test_an_enum_whose_mix_in_stores_its_arguments`.

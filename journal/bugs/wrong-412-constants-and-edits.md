@@ -18,3 +18,4 @@ Still open: data that is computed at import, holds objects or is also changed by
 **Test.** `test_a_packages_settings_are_told_from_its_own_state` and its neighbours in `tests/client/test_package_jobs.py`, and `test_nodes_whose_environments_differ_do_not_mix`.
 
 **Cost.** Twice in turn on a busy machine, for 0.4, the build before and this one: a first job with a model and pandas took 2.2 and 1.8 s, 3.2 and 2.8 s, and 3.9 and 4.8 s. Later ones took 0.06, 0.12 and 0.13 s. A node starts 0.16 s later, and looks at 4,000 more files' dates each second.
+The second attempt raised the processor time of a client's first look at pandas and scikit-learn from 1.7 to 3.6 s, in one run of each. Later looks take 0.02 s in both.

@@ -6,7 +6,7 @@
 
 **Cause.** An object of numbers was taken to hash alike everywhere, and only attributes that are named after a dot counted as read.
 
-**Fix.** Texts in the code that makes the hash count, and so does None. Names in strings count as read.
+**Fix.** Texts in the code that makes the hash count, and so does None. Names in strings count as read. A constructor that only reads its class's name may be called again.
 
 **Test.** The forms `lazy_*` and `with_*` of `test_other_kept_hashes_are_found_or_refused` in `tests/client/test_rebuilding.py`.
 

@@ -228,6 +228,9 @@ FOUND_KEYS = {
         "self.name = name; self.kept = hash(name)",
         more="def hash(text): return zlib.crc32(text.encode()) << 20",
     ),
+    "with_its_class_name": key_class(
+        "self.name = name; self.kept = hash((self.__class__.__name__, name))"
+    ),
     "id_before_a_hash": card("n, name, hash(n) % 16"),
     "id_after_a_hash": card("bucket=3 & hash(n), name=name, number=n"),
     "id_before_a_choice": card("n or 1, name, abs(1 + hash(n) % 4) if hash(n) else 0"),

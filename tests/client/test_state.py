@@ -171,6 +171,21 @@ def test_generated_views(notebook, seed):
     assert not notebook.raised
 
 
+@pytest.mark.parametrize("stored", ["label, legs", "legs, label"])
+@pytest.mark.bare
+def test_an_enum_whose_mix_in_stores_its_arguments(notebook, stored):
+    init = f"def __init__(self, label, legs=4): self.label, self.legs = {stored}"
+    notebook.run(f"class Size:\n    {init}")
+    notebook.run("class Animal(Size, enum.Enum):\n    HEN = 'small', 2\n    CAT = 'medium'")
+    notebook.run("def job(rows): return [(a.name, a.label, a.legs) for a in Animal]")
+    # In later releases the value is a tuple, unlike the cluster's.
+    if stored == "label, legs" and type(notebook.module.Animal.HEN.value) is not tuple:
+        notebook.compare()
+    else:
+        with pytest.raises(chunkwise.Refused, match="Animal"):
+            notebook.compare()
+
+
 @pytest.mark.known_issue("promise-50")
 @pytest.mark.bare
 def test_an_enum_whose_mix_in_has_an_init(notebook):

@@ -9,6 +9,7 @@ import abc
 import ast
 import collections
 import dataclasses
+import dis
 import enum
 import functools
 import inspect
@@ -253,16 +254,17 @@ def _is_made_by_mix_in(member: Any) -> bool:
 
 
 def _arguments_of(value: Any) -> tuple[Any, ...]:
-    """What makes the value of an enum's member again. Only a dataclass that stores them shows."""
+    """What makes the value of an enum's member again. Only an `__init__` that stores them shows."""
     mix_in = type(value)
     code = mix_in.__init__.__code__
     names = code.co_varnames[1 : code.co_argcount]
-    if not (
-        is_generated(mix_in.__init__)
-        and names == tuple(field.name for field in fields_of(mix_in))
-        and all(hasattr(value, name) for name in names)
-        and not hasattr(mix_in, "__post_init__")
-    ):
+    if is_generated(mix_in.__init__):
+        fields = tuple(field.name for field in fields_of(mix_in))
+        stores = names == fields and not hasattr(mix_in, "__post_init__")
+    else:
+        storing = "LOAD_CONST", "LOAD_FAST", "RESUME", "RETURN", "STORE_ATTR", "SWAP"
+        stores = all(step.opname.startswith(storing) for step in dis.get_instructions(code))
+    if not stores or not all(hasattr(value, name) for name in names):
         raise Refused(
             f"its members are made by the __init__ of {mix_in.__name__}, and what that was given "
             "is not kept; put __init__ in the enum itself"

@@ -249,7 +249,10 @@ def _has_no_effects(kind: type, function: Any) -> bool:
             if step.opname == "LOAD_GLOBAL" and name.isidentifier():
                 if name not in _WITHOUT_EFFECTS and name not in function.__globals__:
                     return False
-    return "__class__" not in _names_in([function])
+            if last.argval == "__class__" and last.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+                if name not in ("__name__", "__qualname__"):
+                    return False
+    return True
 
 
 def hashed_attributes(kind: type) -> set[str]:
