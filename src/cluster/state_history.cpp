@@ -18,6 +18,14 @@ auto first_after(History& history, Epoch epoch) {
   return std::ranges::upper_bound(history, epoch, {}, [](const auto& item) { return item.epoch; });
 }
 
+// The first of `kept` names a parked chunk, and the others take its place. A repeat finds none.
+void divide(std::vector<CommittedChunk>& chunks, std::span<const CommittedChunk> kept) {
+  const auto whole = std::ranges::find(chunks, kept.front().ref(), &CommittedChunk::ref);
+  if (whole == chunks.end()) return;
+  CW_PROBE("cluster.parked_chunk_divided");
+  chunks.insert(chunks.erase(whole), kept.begin() + 1, kept.end());
+}
+
 }  // namespace
 
 Feed ClusterState::read_feed(const ReadFeed& request) const {
@@ -87,7 +95,11 @@ void ClusterState::run(const Trim& trim, CommandResult& /*result*/) {
 
   auto& chunks = writes_.chunks;
   std::vector<CommittedChunk> kept(chunks.begin(), first_after(chunks, trim.after));
-  kept.insert(kept.end(), trim.kept.begin(), first_after(trim.kept, through));
+  if (!trim.kept.empty() && trim.kept.front().epoch <= trim.after) {
+    divide(kept, trim.kept);
+  } else {
+    kept.insert(kept.end(), trim.kept.begin(), first_after(trim.kept, through));
+  }
   std::erase_if(kept, [&](const CommittedChunk& chunk) { return !is_for_parked_range(chunk); });
   chunks.erase(chunks.begin(), first_after(chunks, through));
   chunks.insert(chunks.begin(), kept.begin(), kept.end());

@@ -8,6 +8,29 @@ namespace {
 
 constexpr size_t kChunksInFlight = 32;
 
+TableKeys keys_of(const Layout& layout, const std::set<RangeId>& ranges) {
+  TableKeys::Intervals keys;
+  for (const RangeId id : ranges) {
+    const Range& range = *layout.range(id);
+    keys[range.table].push_back(range.keys);
+  }
+  return TableKeys(std::move(keys));
+}
+
+// The parked chunk of several tables whose turn it is after `last`, or null.
+const CommittedChunk* next_shared_chunk(const ClusterState& state, ChunkRef last) {
+  const auto turn = [&](const CommittedChunk& chunk) {
+    return std::pair(chunk.ref() <= last, chunk.ref());
+  };
+  const CommittedChunk* next = nullptr;
+  for (const CommittedChunk& chunk : state.chunks()) {
+    if (chunk.epoch > state.horizon().trim) break;
+    if (chunk.info.bounds.size() > 1 && (next == nullptr || turn(chunk) < turn(*next)))
+      next = &chunk;
+  }
+  return next;
+}
+
 }  // namespace
 
 Trimmer::Trimmer(Env& env, Neighbours neighbours, const ClusterSettings& settings)
@@ -18,6 +41,7 @@ Trimmer::Trimmer(Env& env, Neighbours neighbours, const ClusterSettings& setting
 Task<> Trimmer::trim_forever() {
   while (true) {
     auto more = co_await attempt(trim_once());
+    if (!more || !*more) more = co_await attempt(divide_once());
     if (!more || !*more) co_await env_.sleep(settings_.heartbeat_interval);
   }
 }
@@ -37,16 +61,42 @@ Task<bool> Trimmer::trim_once() {
 
 // It takes one delivery's worth of epochs, and shortens the trim to match.
 Task<> Trimmer::repack(Trim& trim) {
-  TableKeys::Intervals keys;
-  for (const RangeId id : trim.stuck) {
-    const Range& range = *node_.state.layout().range(id);
-    keys[range.table].push_back(range.keys);
-  }
+  const TableKeys stuck = keys_of(node_.state.layout(), trim.stuck);
   Feed feed = co_await node_.fetcher.read_feed(trim.after, trim.through, 0ms);
-  const TableKeys stuck(std::move(keys));
   const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), stuck);
   trim.through = delivery.horizon.epoch;
+  co_await keep(trim, delivery);
+}
 
+// True if it has divided a chunk.
+Task<bool> Trimmer::divide_once() {
+  if (!node_.member.is_leader()) co_return false;
+  const ClusterState& state = node_.state;
+  const CommittedChunk* shared = next_shared_chunk(state, last_tried_);
+  if (shared == nullptr ||
+      !is_trim_urgent(state, node_.census, settings_, env_.memory().limit(), env_.now())) {
+    co_return false;
+  }
+  last_tried_ = shared->ref();
+  const Layout& layout = state.layout();
+  Trim trim{state.horizon().trim, state.horizon().trim, layout.version(), layout.parked()};
+  trim.kept.push_back({{shared->info.id}, shared->epoch});
+  std::set<RangeId> needy = trim.stuck;
+  std::erase_if(needy, [&](RangeId id) { return layout.range(id)->parked_after >= shared->epoch; });
+  const TableKeys keys = keys_of(layout, needy);
+  Feed feed{state.horizon()};
+  feed.chunks.push_back(*shared);
+  const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), keys);
+  const auto is_fetched = [](const DeliveredWrite& write) {
+    return std::holds_alternative<TableBatch>(write.content);
+  };
+  if (!std::ranges::all_of(delivery.writes, is_fetched)) co_return false;
+  co_await keep(trim, delivery);
+  co_await node_.client.submit(std::move(trim), env_.now() + 2s);
+  co_return true;
+}
+
+Task<> Trimmer::keep(Trim& trim, const Delivery& delivery) {
   node_.intake.note_epoch(node_.state.horizon().epoch);
   std::map<size_t, ChunkBatches> repacked;  // By their place in `trim.kept`.
   for (auto write = delivery.writes.begin(); write != delivery.writes.end();) {
@@ -61,17 +111,20 @@ Task<> Trimmer::repack(Trim& trim) {
       ++write;
       continue;
     }
-    ChunkBatches slices;
+    std::map<TableId, ChunkBatches> tables;
     uint64_t bytes = 0;
     for (; write != delivery.writes.end() && write->epoch == epoch &&
            std::holds_alternative<TableBatch>(write->content);
          ++write) {
-      bytes += slices.emplace_back(std::get<TableBatch>(write->content)).batch->byte_size();
+      const auto& slice = std::get<TableBatch>(write->content);
+      bytes += tables[slice.table].emplace_back(slice).batch->byte_size();
     }
-    for (ChunkBatches& batches : co_await offload_if_large(
-             env_, bytes, [slices = std::move(slices)] { return divide_into_chunks(slices); })) {
-      repacked[trim.kept.size()] = std::move(batches);
-      trim.kept.push_back({{ChunkId{env_.random().nonzero()}, ChunkKind::kParked}, epoch});
+    for (ChunkBatches& slices : tables | std::views::values) {
+      for (ChunkBatches& batches : co_await offload_if_large(
+               env_, bytes, [slices = std::move(slices)] { return divide_into_chunks(slices); })) {
+        repacked[trim.kept.size()] = std::move(batches);
+        trim.kept.push_back({{ChunkId{env_.random().nonzero()}, ChunkKind::kParked}, epoch});
+      }
     }
   }
   Semaphore slots(kChunksInFlight);

@@ -1,7 +1,7 @@
 // On the log's leader: advances the trim epoch, so that intake chunks can go. When some range is
 // stuck, it first repacks that range's slices into chunks of their own, so that the range neither
 // loses a write nor stops those of other ranges. A chunk that no holder supplies is parked as it
-// is. For the node's thread only.
+// is, and divided by table later, lest it hold up purges. For the node's thread only.
 #pragma once
 
 #include "cluster/trim_plan.h"
@@ -30,11 +30,14 @@ class Trimmer {
   Task<> trim_forever();
   Task<bool> trim_once();
   Task<> repack(Trim& trim);
+  Task<bool> divide_once();
+  Task<> keep(Trim& trim, const Delivery& delivery);
   Task<> store(Trim& trim, size_t index, ChunkBatches batches, Semaphore& slots);
 
   Env& env_;
   Neighbours node_;
   const ClusterSettings& settings_;
+  ChunkRef last_tried_;  // So that a chunk that cannot be had delays the division of no other.
   TaskGroup tasks_;
 };
 

@@ -363,6 +363,29 @@ TEST_F(State, ATrimStopsAtWhatAHolderAddedMeanwhileHasSynced) {
   EXPECT_THROW(state.read_feed({first.previous(), kLastEpoch}), Error);
 }
 
+TEST_F(State, AParkedChunkIsDividedInItsPlaceAndOnce) {
+  const Epoch written = commit(chunk(1)).epoch;
+  const auto keep = [&](Epoch after, std::initializer_list<uint64_t> ids) {
+    Trim trim{after, written, state.layout().version(), {range().id}};
+    for (const uint64_t id : ids) {
+      trim.kept.push_back({chunk(id).chunk, written});
+      trim.kept.back().info.kind = ChunkKind::kParked;
+    }
+    EXPECT_EQ(run(trim).refusal, std::nullopt);
+    std::vector<uint64_t> kept;
+    for (const CommittedChunk& each : state.chunks()) {
+      kept.push_back(each.info.id.value);
+    }
+    return kept;
+  };
+  keep({}, {2, 3, 4});
+  const std::vector<uint64_t> divided{2, 5, 6, 4};
+  EXPECT_EQ(keep(written, {3, 5, 6}), divided);
+  EXPECT_EQ(keep(written, {3, 7, 8}), divided);
+  EXPECT_EQ(state.horizon().parked_bytes, 40);
+  EXPECT_EQ(keep(written, {2}), (std::vector<uint64_t>{5, 6, 4}));
+}
+
 TEST_F(State, AMoveNeedsTheRangesVersionAndLeavesAMajority) {
   const Range before = range();
   const auto remove = [&](size_t holder) {
