@@ -8,7 +8,7 @@
 
 **Fix.** Every error but `OutcomeUnknown` ends the attempt first. If that cannot be done, the error becomes `OutcomeUnknown`.
 
-**Left open,** as promise-330: a node that cannot reach the log at all still says `Unavailable`, and one that has not read a request cannot name its change. The first could say `OutcomeUnknown`, but then every change during an outage would. That was not tried.
+**Left open,** as [promise-330](promise-330-a-copy-after-unavailable.md): a node that cannot reach the log at all still says `Unavailable`, and one that has not read a request cannot name its change. The first could say `OutcomeUnknown`, but then every change during an outage would. That was not tried.
 
 **Tests.** Those of copies in `test_repeats.py`.
 

@@ -261,6 +261,7 @@ Task<ChangeOutcome> ApiCall::commit_once(Act act) {
     const ErrorCode code = made.error().code();
     const std::optional<ChangeOutcome> first = co_await cluster.end_attempt(
         change.attempt, std::max(deadline(), context.env.now() + kLeastTimeToEndAttempt));
+    open_attempt.reset();
     // After a passing failure the client is to go on with its next attempt.
     is_settled = !first && is_for_clients(code) && code != ErrorCode::kUnavailable;
     if (first) made = Result<ChangeOutcome>(*first);

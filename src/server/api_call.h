@@ -161,6 +161,7 @@ class ApiCall {
   std::function<void()> on_commit;  // Called, if set, once the change is known to have been made.
   bool is_settled = false;          // Its refusal holds for its earlier attempts too.
   bool is_final = false;            // And for all later ones.
+  std::optional<ChangeAttempt> open_attempt;  // To be ended before the answer is kUnavailable.
 
  private:
   TableId wanted_table() const;

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "server/routes/routes.h"
+
 namespace chunkwise {
 namespace {
 
@@ -14,6 +16,31 @@ constexpr Duration kLongestBody = 1h;
 // keeps nobody waiting.
 constexpr uint64_t kBodyGrowth = 16;
 constexpr size_t kMostAuditedBodyBytes = 2000;
+// Clients wait a little longer than this for the answer to their last attempt.
+constexpr Duration kTimeToEndAttempt = 1500ms;
+
+// As far as its head tells. Clients say when a job began only if it saves.
+bool is_named_change(const ApiRoute& route, const ApiCall& call) {
+  if (call.request.header("chunkwise-attempt").empty()) return false;
+  if (route.handler == routes::run_job) return call.says_when_it_began();
+  constexpr std::array kOthers = {routes::update, routes::begin_backup, routes::cancel_job,
+                                  routes::discard_draft, routes::trust_disks};
+  return route.audit != Audit::kQuiet && std::ranges::count(kOthers, route.handler) == 0;
+}
+
+// kUnavailable says that no copy of the request will make the change either. So the attempt is
+// ended first, which takes the whole request and the commit log.
+Task<Error> rule_out_copies(const ApiRoute& route, ApiCall& call, bool was_read, Error error) {
+  if (error.code() != ErrorCode::kUnavailable || call.is_settled) co_return error;
+  if (was_read ? !call.open_attempt : !is_named_change(route, call)) co_return error;
+  if (call.open_attempt && call.context.joined) {
+    auto made = co_await attempt(call.context.store.client().end_attempt(
+        *call.open_attempt, call.context.env.now() + kTimeToEndAttempt));
+    if (made && !*made) co_return error;
+  }
+  co_return Error(ErrorCode::kOutcomeUnknown,
+                  "{}; a copy of this request may still make the change", error.what());
+}
 
 Task<HttpResponse> throw_when_closed(HttpConnection& connection) {
   co_await connection.closed();
@@ -171,8 +198,13 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
     if (!audited) audited.emplace(context_.audit);
     audited->note(event_of(*route, call, outcome));
   };
+  bool was_read = false;
+  std::optional<Error> failure;
   try {
     co_await receive(*route, call);
+    was_read = true;
+    if (route->handler != routes::run_job && is_named_change(*route, call))
+      call.open_attempt = call.change_attempt();
     if (route->audit != Audit::kQuiet) {
       call.audited_body = body_for_audit(call.request.body, route->audit);
       record(202);
@@ -182,8 +214,11 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
     response = co_await unless_closed(
         connection, is_watched ? while_allowed(call, route->handler(call)) : route->handler(call));
   } catch (const Error& error) {
-    response = error_response(error);
-    if (error.code() == ErrorCode::kDenied && !call.user.empty()) response.status = 403;
+    failure = error;
+  }
+  if (failure) {
+    response = error_response(co_await rule_out_copies(*route, call, was_read, *failure));
+    if (failure->code() == ErrorCode::kDenied && !call.user.empty()) response.status = 403;
   }
   if (call.is_settled) response.headers["chunkwise-settled"] = "true";
   if (call.is_final) response.headers["chunkwise-final"] = "true";

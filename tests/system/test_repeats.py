@@ -112,7 +112,6 @@ def test_a_copy_of_a_delete_that_was_unavailable_is_refused(scene):  # noqa: F81
     assert "refused already" in delete(call, 100) and len(table) == 1
 
 
-@pytest.mark.known_issue("promise-330")
 def test_a_copy_of_a_change_that_found_no_commit_log_is_refused(start_cluster):
     cluster = start_cluster(3)
     db = cluster.connect()
@@ -124,3 +123,46 @@ def test_a_copy_of_a_change_that_found_no_commit_log_is_refused(start_cluster):
     with closing((api := Api(cluster)).connection):
         api.send("DELETE", "/v1/tables/t?timeout=100", chunkwise_attempt="7.0")
     assert code == "OutcomeUnknown" or [each.name for each in db.tables()] == ["t"]
+
+
+SAVE = {"source": "def f(t): return [1]", "function": "f", "save_as": {"table": "saved"}}
+
+
+def test_only_changes_are_in_doubt_while_there_is_no_commit_log(start_cluster):
+    cluster = start_cluster(3)
+    db = cluster.connect()
+    user = writer_of(db, db.create_table("t", COLUMNS, "id"))
+    began = {"chunkwise_began": str(db.status()["epoch"])}
+
+    def code_of(path, body, **headers):
+        target = f"/v1/{path}?timeout=0.3"
+        return api.failure("POST", target, body, chunkwise_attempt="7.0", **headers)[1]
+
+    with closing((api := Api(cluster)).connection):
+        cluster.kill(1, 2)
+        wait_until(lambda: api.send("GET", "/v1/snapshot?timeout=2", **user)[0].status == 503)
+        for headers in began, began | user:
+            assert code_of("tables/t/jobs", SAVE, **headers) == "OutcomeUnknown"
+            assert code_of("tables/t/delete-prefix", {"prefix": [1]}, **headers) == "OutcomeUnknown"
+        assert code_of("tables/t/jobs", {"source": "f = len", "function": "f"}) == "Unavailable"
+        assert code_of("tables/t/scan", {}, **user) == code_of("backup", {}) == "Unavailable"
+
+
+def test_a_change_whose_body_came_too_late_is_in_doubt(api):
+    head = {"content_length": "100", "chunkwise_attempt": "7.0"}
+    _, code, message = api.failure("POST", "/v1/tables?timeout=0.1", "{", **head)
+    assert code == "OutcomeUnknown" and "did not arrive" in message
+
+
+@pytest.mark.known_issue("promise-330")
+def test_a_copy_of_a_save_that_was_refused_unread_is_refused(api, db, table):
+    source = table(COLUMNS, "id")
+    user, name = writer_of(db, source), f"saved_from_{source.name}"
+    job = SAVE | {"source": SAVE["source"] + "\n#" * 50_000, "save_as": {"table": name}}
+    path, headers = f"/v1/tables/{source.name}/jobs", user | {"chunkwise_attempt": "7.0"}
+    db.users.grant(f"writer_{source.name}", "none", source.name)
+    _, code, _ = api.failure("POST", path, job, **headers)
+    api.connection.close()
+    db.users.grant(f"writer_{source.name}", "read", source.name)
+    api.send("POST", path, job, **headers)
+    assert code == "OutcomeUnknown" or name not in [each.name for each in db.tables()]

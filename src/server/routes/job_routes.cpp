@@ -256,6 +256,7 @@ Task<std::string> wait_until_cut_off(ApiContext& context, const JobEntry& job) {
 // Returns once no copy of a save that is about to be refused can be made.
 Task<> end_refused_save(ApiCall& call, ChangeAttempt ended) {
   const auto made = co_await call.context.store.client().end_attempt(ended, call.deadline());
+  call.open_attempt.reset();
   if (!made) co_return;
   call.is_settled = call.is_final = true;
   throw Error(ErrorCode::kOutcomeUnknown,
@@ -287,6 +288,8 @@ Task<HttpResponse> run_job(ApiCall& call) {
   // A job that is being picked up may be alive elsewhere, and must stay able to commit.
   const bool ends_if_refused =
       request.save_as && !request.explain && call.request.header("chunkwise-resumes").empty();
+  if (ends_if_refused && !call.request.header("chunkwise-attempt").empty())
+    call.open_attempt = attempt;
   Result<ReadPoint> opened = co_await chunkwise::attempt(open_job(call, request, origin));
   if (!opened && ends_if_refused && is_for_clients(opened.error().code()) &&
       opened.error().code() != ErrorCode::kUnavailable)
@@ -319,6 +322,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   });
   if (!started && ends_if_refused) co_await end_refused_save(call, attempt);
   const JobPtr job = started.take();
+  call.open_attempt.reset();
   succession.job = job->summary.id;
   end_earlier_attempts(call.context, succession);
   call.client.hold(0);  // The book answers for the request from here on.
