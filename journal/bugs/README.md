@@ -618,3 +618,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-633: A first reading stopped if its log started above offset 0](hang-633-a-first-reading-above-offset-zero.md)
 - [loss-630: The log still lost a write beside an emptied machine](loss-630-an-empty-machine-counted-as-one-loss.md)
 - [loss-631: A stream of 0.4 passed a tombstone that went during the upgrade](loss-631-an-upgraded-stream-passed-a-gap.md)
+- [hang-621: A parked chunk of several tables held up the purges of sound tables](hang-621-parked-chunk-of-several-tables.md)
+- [promise-330: A copy of a change that got `Unavailable` could still be made](promise-330-a-copy-after-unavailable.md)

@@ -130,7 +130,8 @@ def test_a_jobs_copy_leaves_its_machine_once_there_is_another(fleet):  # noqa: F
         requests = [json.dumps({"source": text, "function": "f"}).encode() for text in sources]
 
         def call(*request):
-            return json.loads(db._transport.call(Request(*request))[0])
+            # A job takes its timeout from the first attempt's share.
+            return json.loads(db._transport.call(Request(*request), 300, 300)[0])
 
         jobs = [call("POST", "/v1/tables/t/jobs", body, {"detach": 1})["id"] for body in requests]
 
