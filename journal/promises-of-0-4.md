@@ -15,6 +15,9 @@ An independent reviewer (a model) compared 0.4's documents with 0.3's, with each
 | any reader's tag blocked a purge | hole-203 |
 | a save in the mode `update` was never refused | loss-212 |
 | `/ready` ignored maintenance | promise-536 |
+| removing a tag ended running jobs | promise-584 |
+| of two shares of a load, either record could win | wrong-570 |
+| presplits at once could keep nodes from starting | a part of hang-10 |
 | `txns + []` raised | wrong-535 |
 | a model without a sample assumed `float64` | wrong-226 |
 | bugs had left the known issues without a fix | loss-10, loss-14 and file-24 to file-26 are back |
@@ -26,6 +29,8 @@ An independent reviewer (a model) compared 0.4's documents with 0.3's, with each
 | a new topic can pass for the old | loss-362 |
 | a job passes its memory for a moment | hang-14 |
 | short scans wait longer under load | hang-524 |
+| a lookup can wait under overload | promise-72 |
+| some turns of the event loop are long | hang-6, hang-10 |
 | small tables say `parallel` | promise-6 |
 | more is sequential or refused without an environment | hang-50, hang-newer-sum, promise-50 |
 | a record is taken for a header | file-24 |

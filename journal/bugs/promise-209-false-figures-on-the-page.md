@@ -14,6 +14,6 @@ Found by an independent tester (a model), in a browser. `tests/system/test_web_p
 
 A stopped piece's process reports nothing, so it counts by the time for which it had a worker. On a starved machine that is more than its processor time.
 
-The test of rounds gave 1,200 rounds 8 s. It now waits until the job reports the last one, so that it times nothing.
+The test of rounds gave 1,200 rounds 8 s. It now waits until the page lists the last one, cancels the job and checks the order, so that it times nothing. To wait for the job's progress failed now and then, as that may show reading in order instead.
 
 **Cost.** Two updates of small maps for each piece, and a look at the clock for every 64 records that the driver reads. It was not timed.

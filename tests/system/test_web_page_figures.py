@@ -126,9 +126,10 @@ def test_the_latest_of_many_rounds_comes_first(start_cluster, stalled_shares_sta
     job = payments.submit(chunkwise.Source(JOBS, "many_rounds"))
     sign_in(page, cluster)
     page.show(job.id)
-    wait_until(lambda: "round 1201:" in job.progress["text"], 120)
-    wait_until(lambda: page.rows("Rounds")[0]["round"] == "1201", what="the latest round")
+    wait_until(lambda: any(row["round"] == "1201" for row in page.rows("Rounds") or ()), 120)
     job.cancel()
+    wait_until(lambda: "cancelled" in page.texts("h1")[-1], what="the job's end")
+    assert page.rows("Rounds")[0]["round"] == "1201"
 
 
 def test_a_costly_last_loop_is_not_given_a_cheap_ones_cost(cluster, payments, page):
