@@ -18,6 +18,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-212: A job that was taken over saw a later column](wrong-212-columns-of-a-job-that-moves.md)
 - [wrong-214: A library class stayed renamed for the user's next job](wrong-214-renamed-library-class.md)
 - [wrong-227: Jobs ignored the variables that choose a numerical kernel](wrong-227-jobs-ignore-the-choice-of-kernel.md)
+- [wrong-482: A save that was taken over filled a later table of its name](wrong-482-save-into-a-later-table.md)
+- [wrong-570: Of two shares of a load with one key, either record won](wrong-570-shares-of-a-load-with-one-key.md)
 
 ## Unknown was taken for nothing, or a fact had no proof
 
@@ -75,6 +77,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-310: A patch to a library module that was not watched was ignored](wrong-310-patch-in-an-unwatched-module.md)
 - [wrong-320: A read overtook a change to an object of the turn](wrong-320-read-overtook-a-change.md)
 - [wrong-411: SciPy 1.18's Fourier transforms raised in a job](wrong-411-scipys-fourier-transform.md)
+- [wrong-537: A setter's effect happened twice](wrong-537-setter-in-a-constructor.md)
+- [wrong-538: A function had another class in pieces](wrong-538-class-of-a-function.md)
+- [hang-544: A loop over the records of two tables did not end](hang-544-records-lost-their-columns.md)
 
 ## A name or value changed as it travelled
 
@@ -121,6 +126,25 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-396: A sent module lists its functions twice, and in another order](wrong-396-a-module-lists-other-members.md)
 - [wrong-399: A sent subclass of frozenset had another order](wrong-399-a-sent-kind-of-set-has-another-order.md)
 - [wrong-410: An array without dimensions arrived as another](wrong-410-arrays-without-dimensions.md)
+- [promise-522: A weekday could not be returned](promise-522-a-weekday-could-not-be-returned.md)
+- [wrong-521: `asdict` kept a record on Python 3.13](wrong-521-asdict-keeps-a-record-on-python-3-13.md)
+- [promise-495: Ordinary use of a package or a module refused jobs](promise-495-ordinary-use-was-refused.md)
+- [wrong-397: Other keys that keep their hash were not found](wrong-397-other-kept-hashes.md)
+- [wrong-398: A subclass of a library class was built twice](wrong-398-recipes-of-the-library.md)
+- [wrong-412: Changes to a package that nothing compared](wrong-412-constants-and-edits.md)
+- [wrong-413: A returned view did not follow its graph](wrong-413-views-of-returned-graphs.md)
+- [wrong-496: A sent module had another type](wrong-496-the-type-of-a-sent-module.md)
+- [wrong-497: Some settings of packages stayed behind](wrong-497-settings-that-stayed-behind.md)
+- [wrong-498: A sent index lost attributes, and a sent array its ownership](wrong-498-sent-indexes-and-arrays.md)
+- [wrong-539: A partial's keywords came last](wrong-539-keywords-of-a-partial.md)
+- [wrong-540: A large dict had one key twice in JSON](wrong-540-key-twice-in-json.md)
+- [wrong-541: A save made a column of a class variable](wrong-541-saved-class-variable.md)
+- [wrong-499: A slice that a loop keeps has no base](wrong-499-the-base-of-a-kept-array.md)
+- [promise-414: A package's warnings in a split loop were lost](promise-414-warnings-of-split-loops.md)
+- [promise-605: Stable ids were taken for hashes](promise-605-ids-were-taken-for-hashes.md)
+- [promise-610: A Source could not return its own named tuple](promise-610-named-tuples-of-a-source.md)
+- [wrong-606: Hashes of constants, and lazy ones, were copied](wrong-606-hashes-of-constants-and-lazy-ones.md)
+- [wrong-607: Attributes with the names of caches vanished](wrong-607-attributes-named-like-caches.md)
 
 ## Input was read on a guess
 
@@ -174,6 +198,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-331: A user's table was taken for a placeholder](loss-331-a-table-taken-for-a-placeholder.md)
 - [promise-208: An option, an export and nested UUIDs were refused](promise-208-advice-that-led-nowhere.md)
 - [wrong-226: `chunkwise.model` assumed what a model does not show](wrong-226-what-a-model-does-not-show.md)
+- [file-455: Floats in folders' names became text](file-455-partition-floats.md)
+- [file-542: `conversion_rate` was taken for a version](file-542-conversion-is-no-version.md)
+- [file-543: A partition named `None` became missing](file-543-partition-named-none.md)
 
 ## What might be the last copy was removed, or went unchecked
 
@@ -203,6 +230,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-334: A backup in a node's folder was removed](loss-334-a-backup-in-a-nodes-folder.md)
 - [loss-340: A commit log that was put back was overwritten](loss-340-commit-log-put-back.md)
 - [loss-431: Parts of a load on disks at other addresses](loss-431-parts-of-a-load-at-other-addresses.md)
+- [loss-470: A load's parts were not sought while a holder was down](loss-470-parts-while-a-holder-is-down.md)
+- [loss-620: A finished backup could be lost on an S3 server that ignores `If-Match`](loss-620-s3-server-that-ignores-conditions.md)
 
 ## Nodes were counted in place of machines
 
@@ -214,6 +243,12 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-211: All copies of an audit event lay on one machine](loss-211-audit-copies-on-one-machine.md)
 - [loss-350: A job's copy could lie on its own machine](loss-350-a-jobs-copy-on-its-own-machine.md)
 - [promise-200: The log and `status` counted members, not machines](promise-200-machines-in-the-quorum.md)
+- [loss-481: A job's copy stayed on its own machine](loss-481-copy-on-the-jobs-own-machine.md)
+- [loss-471: The log went on with one machine empty and another put back](loss-471-an-empty-machine-and-an-old-one.md)
+- [loss-472: One machine under three names started a second history](loss-472-one-machine-under-three-names.md)
+- [promise-473: One machine could stop the log while its members changed](promise-473-a-machine-with-two-of-four-seats.md)
+- [hang-565: A drain left the log's majority to nodes in maintenance](hang-565-a-drain-left-the-log-to-nodes-in-maintenance.md)
+- [loss-630: The log still lost a write beside an emptied machine](loss-630-an-empty-machine-counted-as-one-loss.md)
 
 ## A check did not know of a newer kind of change
 
@@ -236,6 +271,12 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-207: An old tag refused saves and kept expired records](promise-207-old-tags.md)
 - [promise-335: A restore left out the right on all tables](promise-335-a-restore-left-out-the-right-on-all-tables.md)
 - [promise-432: A save of updates at an old tag expired](promise-432-a-save-of-updates-at-a-tag.md)
+- [promise-566: An empty result's table took no result after a backup of 0.4 was restored](promise-566-an-old-backups-placeholder.md)
+- [promise-582: A purge failed a save that was to replace its table](promise-582-a-purge-failed-a-replacing-save.md)
+- [hole-569: Restored tables escaped their maker's quota](hole-569-restored-tables-escaped-their-makers-quota.md)
+- [promise-400: An append at an old tag is refused though only other keys have changed](promise-400-append-at-an-old-tag.md)
+- [promise-584: A tag took the lease from a reader at its number](promise-584-a-tag-took-a-readers-lease.md)
+- [hang-621: A parked chunk of several tables held up the purges of sound tables](hang-621-parked-chunk-of-several-tables.md)
 
 ## A stream went on without being sure
 
@@ -251,13 +292,25 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-219: New rejects replaced old ones, and a padded tombstone deleted another record](loss-219-rejects-replaced-and-padded-tombstones.md)
 - [loss-220: A partition out of reach showed lag 0, and the alert missed an outage](loss-220-unreachable-partition-showed-no-lag.md)
 - [loss-460: A stream at offset 0 missed deletes](loss-460-deletes-missed-from-offset-zero.md)
+- [hang-463: A skip accepted gaps only for a while](hang-463-a-skip-ran-out.md)
+- [loss-361: Compaction's gaps passed for those of transactions](loss-361-gaps-among-transactions.md)
+- [loss-362: A new topic that has expired as far as the old one](loss-362-a-new-topic-that-has-expired-as-far.md)
+- [loss-474: A partition that no reader had seen could miss deletes](loss-474-a-partition-that-no-reader-had-seen.md)
+- [hang-478: Beside a stopped partition, another never passed a long aborted transaction](hang-478-a-stop-beside-an-aborted-transaction.md)
+- [loss-477: A restored stream missed deletes in a partition that had been empty](loss-477-a-restored-stream-at-offset-zero.md)
+- [promise-568: A restored stream was refused its own table of rejects](promise-568-a-restored-stream-was-refused-its-rejects.md)
+- [hang-632: A stream with transactions and many partitions never caught up](hang-632-a-stream-with-transactions-fell-behind.md)
+- [hang-633: A first reading stopped if its log started above offset 0](hang-633-a-first-reading-above-offset-zero.md)
+- [loss-631: A stream of 0.4 passed a tombstone that went during the upgrade](loss-631-an-upgraded-stream-passed-a-gap.md)
 
 ## A job's copies did not learn what became of it
 
 - [hang-440: After a restart, a drain waited for a copy of another node's result](hang-440-a-drain-waited-for-a-copy.md)
 - [loss-221: A stale copy replaced a finished result](loss-221-stale-copies-of-jobs.md)
 - [loss-222: Orderly restarts lost results and failed queued jobs](loss-222-restarts-lost-results.md)
-- [loss-441: Results that were taken over crowd out copies (open)](loss-441-taken-over-results-crowd-out-copies.md)
+- [loss-441: Results that were taken over crowded out copies](loss-441-taken-over-results-crowd-out-copies.md)
+- [loss-483: Any purge or restart cost the results of a dropped table](loss-483-results-of-a-dropped-table.md)
+- [promise-480: A large result that had been picked up was lost with its node](promise-480-large-result-not-run-again.md)
 
 ## A refusal was given for what may have been done
 
@@ -275,6 +328,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-300: After a purge, a save that was made was "no such job"](promise-300-a-purge-hid-a-save.md)
 - [promise-332: A refused restore left its users](promise-332-a-refused-restore-left-its-users.md)
 - [wrong-213: A reply that was cut in its head counted as whole](wrong-213-a-reply-cut-in-its-head.md)
+- [promise-330: A copy of a change that got `Unavailable` could still be made](promise-330-a-copy-after-unavailable.md)
 
 ## A right or a purge was checked in too few places
 
@@ -297,6 +351,12 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-360: A stop's reason named the brokers to any reader of the table](hole-360-stop-named-the-brokers.md)
 - [hole-371: A request that waited handed out data after its right or token was gone](hole-371-a-waiting-read-outlived-its-right.md)
 - [hole-381: A result of a table that was purged and dropped](hole-381-a-result-of-a-purged-and-dropped-table.md)
+- [hole-380: A node that missed a purge and its table's drop never purged](hole-380-purge-and-drop-both-missed.md)
+- [hole-486: Presplits, pages and abandons outlived their user's right](hole-486-steps-of-a-load-without-the-right.md)
+- [hole-487: A late write left its keys in the log after a purge](hole-487-late-keys-in-the-log.md)
+- [hole-580: A new member of the log wrote erased keys to its disk](hole-580-erased-keys-in-a-new-members-log.md)
+- [hole-581: A later purge hid one that a node had missed](hole-581-a-later-purge-hid-a-missed-one.md)
+- [hole-583: A failed save or load kept erased records past a purge](hole-583-a-failed-save-kept-erased-records.md)
 
 ## Something had no bound, or one that all users shared
 
@@ -343,6 +403,19 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-370: One user's presplits could take all the room for ranges](hole-370-one-user-took-all-room-for-ranges.md)
 - [hole-372: Any user's long job keeps the old versions of all tables](hole-372-a-strangers-job-keeps-old-versions.md)
 - [promise-304: A long maintenance stopped retention](promise-304-expiries-in-a-maintenance.md)
+- [loss-484: Mending a full audit record pushed out its newest events](loss-484-mending-pushed-out-new-audit-events.md)
+- [hang-14: A job got page files by chance, and can pass its limit for a moment (partly open)](hang-14-page-files-by-chance.md)
+- [hang-479: The upgrade stopped streams that had run](hang-479-the-upgrade-stopped-streams.md)
+- [hang-526: A node unmapped thousands of files in one turn](hang-526-thousands-of-files-unmapped-in-one-turn.md)
+- [hang-545: A job at its memory limit crashed](hang-545-crash-at-the-memory-limit.md)
+- [hang-546: A slice of a hot group ended the job](hang-546-slice-of-a-hot-group.md)
+- [hang-550: A user's empty wide tables kept every node from starting](hang-550-empty-wide-tables.md)
+- [hole-552: A user's waiting requests kept all the memory for requests](hole-552-waiting-requests-kept-memory.md)
+- [hole-553: A user who filled the connections pushed out others' new ones](hole-553-greedy-user-evicted-new-connections.md)
+- [hole-554: A user could push their job on a chosen table out of the audit record](hole-554-audit-accounts-crowded.md)
+- [hole-555: A user's share of the disks was not checked through a node that lacked the table](hole-555-disk-share-through-another-node.md)
+- [hang-551: An open load took the log's members far past `node_memory_bytes`](hang-551-open-loads-swelled-the-log.md)
+- [hang-556: A user's repeated large changes swelled the log's history](hang-556-large-changes-swelled-the-history.md)
 
 ## A message named the wrong cause
 
@@ -388,6 +461,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
 - [An abandoned load was tried again until its timeout](hang-72-an-abandoned-load-tried-again.md)
 - [A drain waited for a result that had been picked up](bug-a-drain-waited-for-a-result-that-had-been-picked-up.md)
+- [hang-520: A round waited for an owner that the job had already replaced](hang-520-a-round-waits-for-an-owner-that-was-replaced.md)
+- [hang-476: A loss just after a long round cost that whole round](hang-476-a-loss-just-after-a-long-round.md)
+- [hang-510: Owners that were busy for a second ended a job](hang-510-busy-owners-end-a-job.md)
 
 ## A test was wrong, or raced
 
@@ -419,6 +495,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A late grant landed on the next table of its name](bug-a-late-grant-landed-on-the-next-table.md)
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
+- [hang-475: A restart in a shuffle ended a job with "two rows have the same key"](hang-475-rows-that-were-forwarded-twice.md)
 
 ## A copy was counted that was not there
 
@@ -442,6 +519,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
 - [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
 - [New folders and exports were not synced into their parents](loss-73-names-that-were-not-synced.md)
+- [loss-485: Audit events of 0.4 were lost as disks were replaced in turn](loss-485-audit-events-of-release-4.md)
 
 ## A node could not tell which cluster or history it had
 
@@ -476,6 +554,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [The listed differences of newer Pythons are refused](wrong-20-listed-forms-are-refused.md)
 - [A second reading of the fixes for NumPy values and second tables](wrong-13-and-17-a-second-reading.md)
 - [Six wrong answers with packages](wrong-answers-with-packages.md)
+- [promise-523: An environment's time zone was taken for the machine's](promise-523-an-environments-zone-was-taken-for-the-machines.md)
+- [hang-609: Arrow's threads crashed or hung a job](hang-609-arrows-threads.md)
+- [promise-608: An unseeded Crammer-Singer fit was answered](promise-608-an-unseeded-crammer-singer-fit.md)
 
 ## A stand-in or a model did not act as the real thing
 
@@ -507,6 +588,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [Records of two second tables compared by position](bug-second-records-compared-by-position.md)
 - [A second table's column `µs` was no attribute](bug-normalised-names-of-second-records.md)
 - [A second table's records are like the first's](wrong-17-one-kind-of-record.md)
+- [wrong-535: A table raised where a list does not](wrong-535-table-raised-where-a-list-does-not.md)
 
 ## Other causes
 
@@ -529,94 +611,12 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [Five small faults at the node's edges](promise-71-five-small-faults.md)
 - [hang-200: `while xs:` on a large list crashed the job](hang-200-exception-through-cpython.md)
 - [hang-203: A purge waited for a node that was down, or for another table](hang-203-a-purge-that-waited-for-others.md)
-- [hang-204: One failed disk fails jobs (open)](hang-204-jobs-on-a-failed-disk.md)
+- [hang-204: One failed, full or hung disk failed jobs](hang-204-jobs-on-a-failed-disk.md)
 - [hang-209: A forked child hung in its first call, and kept its parent's requests alive](hang-209-a-forked-child-and-its-parents-client.md)
 - [hang-211: Saving a longdouble crashed the driver](hang-211-saving-a-longdouble.md)
 - [hang-211: `status` aborted on a node of 0.3](hang-211-status-aborts-on-an-older-node.md)
 - [hang-341: A copy whose save failed corrupted the node's heap](hang-341-copy-dropped-under-its-user.md)
 - [promise-209: The operators' page says what is false](promise-209-false-figures-on-the-page.md)
 - [promise-333: A save's audit event had no digest](promise-333-a-save-had-no-digest.md)
-- [file-455: Floats in folders' names became text](file-455-partition-floats.md)
 - [promise-536: Load balancers kept sending clients to a node in maintenance](promise-536-ready-in-maintenance.md)
-- [wrong-535: A table raised where a list does not](wrong-535-table-raised-where-a-list-does-not.md)
-- [wrong-537: A setter's effect happened twice](wrong-537-setter-in-a-constructor.md)
-- [hang-520: A round waited for an owner that the job had already replaced](hang-520-a-round-waits-for-an-owner-that-was-replaced.md)
-- [promise-522: A weekday could not be returned](promise-522-a-weekday-could-not-be-returned.md)
-- [promise-523: An environment's time zone was taken for the machine's](promise-523-an-environments-zone-was-taken-for-the-machines.md)
-- [wrong-521: `asdict` kept a record on Python 3.13](wrong-521-asdict-keeps-a-record-on-python-3-13.md)
-- [hole-380: A node that missed a purge and its table's drop never purged](hole-380-purge-and-drop-both-missed.md)
-- [loss-481: A job's copy stayed on its own machine](loss-481-copy-on-the-jobs-own-machine.md)
-- [loss-483: Any purge or restart cost the results of a dropped table](loss-483-results-of-a-dropped-table.md)
-- [loss-484: Mending a full audit record pushed out its newest events](loss-484-mending-pushed-out-new-audit-events.md)
-- [loss-485: Audit events of 0.4 were lost as disks were replaced in turn](loss-485-audit-events-of-release-4.md)
-- [promise-480: A large result that had been picked up was lost with its node](promise-480-large-result-not-run-again.md)
-- [wrong-482: A save that was taken over filled a later table of its name](wrong-482-save-into-a-later-table.md)
-- [promise-495: Ordinary use of a package or a module refused jobs](promise-495-ordinary-use-was-refused.md)
-- [wrong-397: Other keys that keep their hash were not found](wrong-397-other-kept-hashes.md)
-- [wrong-398: A subclass of a library class was built twice](wrong-398-recipes-of-the-library.md)
-- [wrong-412: Changes to a package that nothing compared](wrong-412-constants-and-edits.md)
-- [wrong-413: A returned view did not follow its graph](wrong-413-views-of-returned-graphs.md)
-- [wrong-496: A sent module had another type](wrong-496-the-type-of-a-sent-module.md)
-- [wrong-497: Some settings of packages stayed behind](wrong-497-settings-that-stayed-behind.md)
-- [wrong-498: A sent index lost attributes, and a sent array its ownership](wrong-498-sent-indexes-and-arrays.md)
-- [file-542: `conversion_rate` was taken for a version](file-542-conversion-is-no-version.md)
-- [file-543: A partition named `None` became missing](file-543-partition-named-none.md)
-- [wrong-538: A function had another class in pieces](wrong-538-class-of-a-function.md)
-- [wrong-539: A partial's keywords came last](wrong-539-keywords-of-a-partial.md)
-- [wrong-540: A large dict had one key twice in JSON](wrong-540-key-twice-in-json.md)
-- [wrong-541: A save made a column of a class variable](wrong-541-saved-class-variable.md)
-- [hole-486: Presplits, pages and abandons outlived their user's right](hole-486-steps-of-a-load-without-the-right.md)
-- [hole-487: A late write left its keys in the log after a purge](hole-487-late-keys-in-the-log.md)
-- [wrong-499: A slice that a loop keeps has no base](wrong-499-the-base-of-a-kept-array.md)
-- [hang-463: A skip accepted gaps only for a while](hang-463-a-skip-ran-out.md)
-- [hang-475: A restart in a shuffle ended a job with "two rows have the same key"](hang-475-rows-that-were-forwarded-twice.md)
-- [hang-476: A loss just after a long round cost that whole round](hang-476-a-loss-just-after-a-long-round.md)
-- [loss-361: Compaction's gaps passed for those of transactions](loss-361-gaps-among-transactions.md)
-- [loss-362: A new topic that has expired as far as the old one](loss-362-a-new-topic-that-has-expired-as-far.md)
-- [loss-470: A load's parts were not sought while a holder was down](loss-470-parts-while-a-holder-is-down.md)
-- [loss-471: The log went on with one machine empty and another put back](loss-471-an-empty-machine-and-an-old-one.md)
-- [loss-472: One machine under three names started a second history](loss-472-one-machine-under-three-names.md)
-- [loss-474: A partition that no reader had seen could miss deletes](loss-474-a-partition-that-no-reader-had-seen.md)
-- [promise-473: One machine could stop the log while its members changed](promise-473-a-machine-with-two-of-four-seats.md)
-- [hang-14: A job got page files by chance, and can pass its limit for a moment (partly open)](hang-14-page-files-by-chance.md)
-- [hang-510: Owners that were busy for a second ended a job](hang-510-busy-owners-end-a-job.md)
-- [hang-478: Beside a stopped partition, another never passed a long aborted transaction](hang-478-a-stop-beside-an-aborted-transaction.md)
-- [hang-479: The upgrade stopped streams that had run](hang-479-the-upgrade-stopped-streams.md)
-- [loss-477: A restored stream missed deletes in a partition that had been empty](loss-477-a-restored-stream-at-offset-zero.md)
-- [hang-526: A node unmapped thousands of files in one turn](hang-526-thousands-of-files-unmapped-in-one-turn.md)
-- [hang-565: A drain left the log's majority to nodes in maintenance](hang-565-a-drain-left-the-log-to-nodes-in-maintenance.md)
 - [hang-567: Backups could not be removed from a full volume](hang-567-backups-could-not-be-removed-from-a-full-volume.md)
-- [promise-566: An empty result's table took no result after a backup of 0.4 was restored](promise-566-an-old-backups-placeholder.md)
-- [promise-568: A restored stream was refused its own table of rejects](promise-568-a-restored-stream-was-refused-its-rejects.md)
-- [hang-544: A loop over the records of two tables did not end](hang-544-records-lost-their-columns.md)
-- [hang-545: A job at its memory limit crashed](hang-545-crash-at-the-memory-limit.md)
-- [hang-546: A slice of a hot group ended the job](hang-546-slice-of-a-hot-group.md)
-- [hole-580: A new member of the log wrote erased keys to its disk](hole-580-erased-keys-in-a-new-members-log.md)
-- [hole-581: A later purge hid one that a node had missed](hole-581-a-later-purge-hid-a-missed-one.md)
-- [promise-582: A purge failed a save that was to replace its table](promise-582-a-purge-failed-a-replacing-save.md)
-- [hang-550: A user's empty wide tables kept every node from starting](hang-550-empty-wide-tables.md)
-- [hole-552: A user's waiting requests kept all the memory for requests](hole-552-waiting-requests-kept-memory.md)
-- [hole-553: A user who filled the connections pushed out others' new ones](hole-553-greedy-user-evicted-new-connections.md)
-- [hole-554: A user could push their job on a chosen table out of the audit record](hole-554-audit-accounts-crowded.md)
-- [hole-555: A user's share of the disks was not checked through a node that lacked the table](hole-555-disk-share-through-another-node.md)
-- [loss-620: A finished backup could be lost on an S3 server that ignores `If-Match`](loss-620-s3-server-that-ignores-conditions.md)
-- [hole-569: Restored tables escaped their maker's quota](hole-569-restored-tables-escaped-their-makers-quota.md)
-- [wrong-570: Of two shares of a load with one key, either record won](wrong-570-shares-of-a-load-with-one-key.md)
-- [promise-400: An append at an old tag is refused though only other keys have changed](promise-400-append-at-an-old-tag.md)
-- [hang-609: Arrow's threads crashed or hung a job](hang-609-arrows-threads.md)
-- [promise-414: A package's warnings in a split loop were lost](promise-414-warnings-of-split-loops.md)
-- [promise-605: Stable ids were taken for hashes](promise-605-ids-were-taken-for-hashes.md)
-- [promise-608: An unseeded Crammer-Singer fit was answered](promise-608-an-unseeded-crammer-singer-fit.md)
-- [promise-610: A Source could not return its own named tuple](promise-610-named-tuples-of-a-source.md)
-- [wrong-606: Hashes of constants, and lazy ones, were copied](wrong-606-hashes-of-constants-and-lazy-ones.md)
-- [wrong-607: Attributes with the names of caches vanished](wrong-607-attributes-named-like-caches.md)
-- [hang-551: An open load took the log's members far past `node_memory_bytes`](hang-551-open-loads-swelled-the-log.md)
-- [hang-556: A user's repeated large changes swelled the log's history](hang-556-large-changes-swelled-the-history.md)
-- [hole-583: A failed save or load kept erased records past a purge](hole-583-a-failed-save-kept-erased-records.md)
-- [promise-584: A tag took the lease from a reader at its number](promise-584-a-tag-took-a-readers-lease.md)
-- [hang-632: A stream with transactions and many partitions never caught up](hang-632-a-stream-with-transactions-fell-behind.md)
-- [hang-633: A first reading stopped if its log started above offset 0](hang-633-a-first-reading-above-offset-zero.md)
-- [loss-630: The log still lost a write beside an emptied machine](loss-630-an-empty-machine-counted-as-one-loss.md)
-- [loss-631: A stream of 0.4 passed a tombstone that went during the upgrade](loss-631-an-upgraded-stream-passed-a-gap.md)
-- [hang-621: A parked chunk of several tables held up the purges of sound tables](hang-621-parked-chunk-of-several-tables.md)
-- [promise-330: A copy of a change that got `Unavailable` could still be made](promise-330-a-copy-after-unavailable.md)
