@@ -620,3 +620,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-333: A save's audit event had no digest](promise-333-a-save-had-no-digest.md)
 - [promise-536: Load balancers kept sending clients to a node in maintenance](promise-536-ready-in-maintenance.md)
 - [hang-567: Backups could not be removed from a full volume](hang-567-backups-could-not-be-removed-from-a-full-volume.md)
+- [hang-640: A copy under way landed on a range's second node in maintenance](hang-640-copy-under-way-lands-in-maintenance.md)
+- [hang-641: A table made during drains rested on two nodes in maintenance](hang-641-new-table-rests-on-maintenance.md)

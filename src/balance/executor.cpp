@@ -107,6 +107,18 @@ Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap) {
       move.removed = {holder.node};
     }
   }
+  // A maintenance may also have begun meanwhile. Only a repair may count on a second such holder.
+  const auto is_sound = [&](NodeId id) {
+    return is_up(id) && store_.census().holds(node(id), range.id) &&
+           !store_.census().is_failing(node(id));
+  };
+  const auto stays_in_maintenance = [&](NodeId id) {
+    return node(id).maintenance && std::ranges::count(move.removed, id) == 0;
+  };
+  if (swap.added && node(swap.added).maintenance && std::ranges::any_of(move.removed, is_sound) &&
+      std::ranges::any_of(current(range).nodes(), stays_in_maintenance)) {
+    throw Error(ErrorCode::kStale, "node {} has gone into maintenance", swap.added);
+  }
   const bool as_planned = !swap.removed || move.removed.front() == swap.removed;
   const Epoch epoch = co_await commit(std::move(move));
   CW_PROBE("balance.swap");

@@ -45,6 +45,13 @@ class Repairs {
         leaving.push_back(node);
       }
     }
+    // A copy may have been placed just as its node went into maintenance.
+    if (leaving.empty() && range.condition->whole.size() == range.holders.size()) {
+      const auto is_out = [&](NodeId id) { return draft_.layout().in_maintenance().contains(id); };
+      if (std::ranges::count_if(range.holders, is_out) > 1) {
+        return {*std::ranges::find_if(range.holders, is_out)};
+      }
+    }
     std::ranges::sort(leaving, {}, [&](NodeId node) {
       return std::tuple(has(range.condition->whole, node), !draft_.condition(node).disk_failing,
                         node);

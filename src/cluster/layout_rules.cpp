@@ -42,7 +42,11 @@ std::vector<RangeId> range_ids(const Layout& layout, TableId table) {
 // The sender's layout may have been older.
 bool still_fit(const Layout& layout, const HolderRuns& runs) {
   const auto takes_data = [&](NodeId id) {
-    return layout.node(id) != nullptr && layout.node(id)->takes_data();
+    const NodeInfo* node = layout.node(id);
+    if (node == nullptr) return false;
+    // A draining node may stand in for those in maintenance, but not in logs of protocol 4 or less.
+    return node->takes_data() ||
+           (node->draining && node->protocol > 4 && layout.in_maintenance().size() > 1);
   };
   return !runs.empty() && std::ranges::all_of(runs, [&](const std::vector<NodeId>& set) {
     return set.size() == layout.copies() && std::ranges::all_of(set, takes_data);

@@ -176,7 +176,17 @@ std::vector<Nodes> choose_runs(const Layout& layout, size_t count, std::span<con
   if (std::ranges::all_of(runs, keeps_majority)) return runs;
   Nodes avoided(out.begin(), out.end());
   avoided.insert(avoided.end(), avoid.begin(), avoid.end());
-  return form_runs(layout, count, avoided, Ties::kFarthest);
+  runs = form_runs(layout, count, avoided, Ties::kFarthest);
+  // Where too few others are left, draining nodes make up the majority, and their drains wait.
+  const auto is_avoided = [&](NodeId node) { return std::ranges::count(avoided, node) > 0; };
+  for (Nodes& set : runs) {
+    for (const auto& [id, node] : layout.nodes()) {
+      if (set.size() - std::ranges::count_if(set, is_avoided) >= majority_of(set.size())) break;
+      if (!node.draining || is_avoided(id) || std::ranges::count(set, id) > 0) continue;
+      *std::ranges::find_if(set, is_avoided) = id;
+    }
+  }
+  return runs;
 }
 
 std::vector<Nodes> implied_runs(const Layout& layout, size_t count, std::span<const NodeId> avoid) {

@@ -234,6 +234,30 @@ TEST_F(BalancerTest, ANodeInMaintenanceIsReplacedOnlyOnceItsTimeIsUp) {
   EXPECT_EQ(layout().count_on(node), 0U);
 }
 
+TEST_F(BalancerTest, ACopyUnderWayGivesNoRangeASecondHolderInMaintenance) {
+  append(1000);
+  simulator.run_for(30s);
+  ASSERT_EQ(layout().ranges().size(), 1U);
+  const auto holders = [&] { return layout().ranges_in(table).front()->nodes(); };
+  const std::vector<NodeId> before = holders();
+  SimNode& leader = simulator.node(store().log().leader());
+  const auto submit = [&](const Command& command) {
+    ClusterClient& client = leader.program<BalancedNode>().store.client();
+    simulator.run_on(leader, client.submit(command, leader.env().now() + 10s));
+  };
+  std::set<NodeId> out;  // One holder, and whichever node is sent the copy.
+  for (const auto& [id, node] : layout().nodes()) {
+    if (id != before[0] && id != before[1]) out.insert(id);
+  }
+  const uint64_t planned = probe_counter("balance.repair");
+  submit(DrainNode{before[0]});
+  ASSERT_TRUE(simulator.run_until([&] { return probe_counter("balance.repair") > planned; }, 30s));
+  submit(SetMaintenance{out, Maintenance{INT64_MAX, 600}});
+  EXPECT_FALSE(simulator.run_until([&] { return holders() != before; }, 30s));
+  submit(SetMaintenance{out});
+  EXPECT_TRUE(simulator.run_until([&] { return holders() != before; }, 60s));
+}
+
 TEST(Balancer, ADrainJustAfterADeathLeavesThreeLiveVoters) {
   for (const Address dead : {"n1", "n2", "n3"}) {
     Simulator simulator{1};

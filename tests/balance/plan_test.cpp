@@ -261,6 +261,34 @@ TEST(Plan, ADrainGivesNoRangeASecondHolderInMaintenance) {
   EXPECT_FALSE(world.plan().empty());
 }
 
+TEST(Plan, ATableMadeDuringDrainsHasAMajorityWithoutTheNodesInMaintenance) {
+  std::vector<NodeId> nodes{{1}, {2}, {3}, {4}, {5}};
+  do {
+    World world(5);
+    world.commit(SetMaintenance{{nodes[0], nodes[1]}, Maintenance{1, 1}});
+    world.commit(DrainNode{nodes[2]});
+    world.commit(DrainNode{nodes[3]});
+    for (const Range* range : world.layout.ranges_in(world.create(kGiB, 4))) {
+      ASSERT_EQ(world.distinct(*range, &NodeInfo::address), kCopies);
+      ASSERT_TRUE(range->holder(nodes[0]) == nullptr || range->holder(nodes[1]) == nullptr);
+    }
+    world.commit(SetMaintenance{{nodes[0], nodes[1]}});
+    ASSERT_TRUE(world.settle());
+    ASSERT_EQ(world.layout.count_on(nodes[2]) + world.layout.count_on(nodes[3]), 0U);
+  } while (std::ranges::next_permutation(nodes).found);
+}
+
+TEST(Plan, ACopyThatWasPlacedAsItsNodeWentIntoMaintenanceMovesOn) {
+  World world(3);
+  const Range range = *world.layout.ranges_in(world.create(0)).front();
+  const NodeId late = world.join();
+  world.join();
+  world.commit(SetMaintenance{{{1}, late}, Maintenance{1, 1}});
+  world.perform({.range = {range.id, range.version}, .swaps = {{NodeId{2}, late}}});
+  ASSERT_TRUE(world.settle());
+  EXPECT_EQ(world.layout.count_on({1}) + world.layout.count_on(late), 1U);
+}
+
 TEST(Plan, RunningActionsAreCountedAndNotRepeated) {
   World world(3);
   world.create(2 * kGiB, 50);
