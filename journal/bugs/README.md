@@ -622,3 +622,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-567: Backups could not be removed from a full volume](hang-567-backups-could-not-be-removed-from-a-full-volume.md)
 - [hang-640: A copy under way landed on a range's second node in maintenance](hang-640-copy-under-way-lands-in-maintenance.md)
 - [hang-641: A table made during drains rested on two nodes in maintenance](hang-641-new-table-rests-on-maintenance.md)
+- [hang-645: A long topic could not be read again with its own table of rejects](hang-645-old-rejects-far-apart.md)
+- [hang-647: `backups remove` failed on two more kinds of full volume](hang-647-other-full-volumes.md)
+- [hang-648: The check of old rejects can outlast its request](hang-648-many-old-rejects.md)
+- [hang-649: Another host cannot clear a volume that the first backup filled](hang-649-first-backup-fills-volume.md)
+- [promise-646: A stream was refused its own rejects once one was compacted away](promise-646-compacted-reject.md)

@@ -249,3 +249,61 @@ def test_backups_can_be_removed_from_a_full_volume(start_cluster, tmp_path, whic
         db.drop_table("t")
         cluster.command("restore", place)
     assert list(db.table("t").scan()) == records
+
+
+def as_another_host():
+    prefix = ["unshare", "--uts", "sh", "-c", 'hostname elsewhere && exec "$@"', "sh"]
+    if subprocess.run([*prefix, "true"]).returncode:
+        pytest.skip("this user cannot take another host name")
+    return prefix
+
+
+def fill_by_a_killed_backup(cluster, table, place):
+    catalog = place / "catalog.json"
+    table.write([{"id": 0, "s": os.urandom(200_000)}])
+    words = [find_program(), "backup", place, "--dir", cluster.folder]
+    with subprocess.Popen(words) as backup:  # Its node keeps trying for room.
+        wait_until(
+            lambda: catalog.exists() and json.loads(catalog.read_text())["contents"]["writer"]
+        )
+        backup.kill()
+    cluster.kill_all()
+    cluster.up()
+    for partial in place.glob("*.partial~"):
+        partial.unlink()
+    with pytest.raises(OSError, match="No space"):
+        (place / f"2-{0:024}.zst").write_bytes(bytes(200_000))
+
+
+@pytest.mark.parametrize("case", ["no inodes", "another host"])
+def test_a_failed_backup_is_removed_from_the_volume_that_it_filled(start_cluster, tmp_path, case):
+    prefix = as_another_host() if case == "another host" else []
+    cluster, place = start_cluster(1), tmp_path / "backups"
+    db = cluster.connect()
+    table = db.create_table("t", {"id": "int", "s": "bytes"}, "id")
+    table.write([{"id": -1, "s": b""}])
+    place.mkdir()
+    with small_disk(place, "128k,nr_inodes=100"):
+        cluster.command("backup", place)
+        if case == "no inodes":
+            with pytest.raises(OSError, match="No space"):
+                for number in range(100):
+                    (place / f"2-{number:024}.zst").touch()
+        else:
+            fill_by_a_killed_backup(cluster, table, place)
+        subprocess.run([*prefix, find_program(), "backups", "remove", place], check=True)
+        assert not list(place.glob(f"2-{0:020}*")) and (place / "backup.json").exists()
+        db.drop_table("t")
+        cluster.command("restore", place)
+    assert [record["id"] for record in db.table("t").scan()] == [-1]
+
+
+@pytest.mark.known_issue("hang-649")
+def test_another_host_clears_a_volume_that_the_first_backup_filled(start_cluster, tmp_path):
+    prefix, cluster, place = as_another_host(), start_cluster(1), tmp_path / "backups"
+    table = cluster.connect().create_table("t", {"id": "int", "s": "bytes"}, "id")
+    place.mkdir()
+    with small_disk(place, "128k"):
+        fill_by_a_killed_backup(cluster, table, place)
+        subprocess.run([*prefix, find_program(), "backups", "remove", place], check=True)
+        assert not (place / f"2-{0:024}.zst").exists()

@@ -413,6 +413,69 @@ def test_a_stream_takes_a_table_with_its_own_rejects_past_its_offsets(stream, br
     assert [reject["value"] for reject in rejects] == [b"bad", long[: 1 << 20], b"worse"]
 
 
+@pytest.mark.parametrize(
+    "now, is_taken",
+    [
+        ((..., {"n": 1}, b"worse"), True),
+        ((..., {"n": 1}, ...), True),
+        ((..., ..., b"other"), False),
+        ((..., {"n": 1}), False),
+    ],
+    ids=["gap", "gap at the end", "another after a gap", "ends before"],
+)
+def test_a_reject_that_was_compacted_away_is_in_no_stream_s_way(stream, broker, now, is_taken):
+    broker.partitions = [log_of({"n": 0}, b"bad", {"n": 1}, b"worse")]
+    catch_up(stream, broker, "--rejects=bad")
+    stream.command("remove")
+    broker.partitions = [log_of({"n": 0}, *now)]
+    if is_taken:
+        stream.add(broker, "--rejects=bad")
+    else:
+        assert "would replace" in stream.add(broker, "--rejects=bad", check=False)
+    assert [r["value"] for r in stream.cluster.connect().table("bad").scan()] == [b"bad", b"worse"]
+
+
+@pytest.mark.parametrize("last", [b"worse", b"other"])
+def test_old_rejects_are_checked_without_reading_all_between_them(stream, broker, last):
+    def topic(between, last):
+        log = log_of(b"bad")
+        log.append(between)
+        log.repeat_last(998)
+        log.append(last)
+        return log
+
+    broker.partitions = [topic({"n": 0}, b"worse")]
+    catch_up(stream, broker, "--rejects=bad")
+    stream.command("remove")
+    log = topic({"n": 0, "note": "x" * 50_000}, last)
+    fetch = log.fetch
+    log.fetch = lambda offset, room: fetch(offset, 0 if 200 < offset < 1000 else room)
+    broker.partitions = [log]
+    if last == b"other":
+        assert "would replace" in stream.add(broker, "--rejects=bad", check=False)
+    else:
+        stream.add(broker, "--rejects=bad")
+        assert len(stream.listed("lag")) == 1
+
+
+@pytest.mark.known_issue("hang-648")
+def test_old_rejects_may_take_longer_to_check_than_a_request_may_last(stream, broker):
+    def fetch_slowly(offset, room):
+        time.sleep(1)
+        return Partition.fetch(log, offset, 1)
+
+    broker.partitions = [log := log_of(b"bad")]
+    log.repeat_last(59)
+    catch_up(stream, broker, "--rejects=bad")
+    stream.command("remove")
+    log.fetch = fetch_slowly
+    try:
+        stream.add(broker, "--rejects=bad")
+    finally:
+        del log.fetch
+    assert len(stream.listed("lag")) == 1
+
+
 def test_a_backup_has_the_offsets_of_its_very_snapshot(broker, start_cluster):
     cluster, (log,) = start_cluster(3), broker.partitions
     streams = [new_stream(cluster, name) for name in "abcdef"]

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include "base/checksum.h"
 #include "cli/backup/workers.h"
@@ -33,6 +34,21 @@ std::string this_host() {
   utsname system{};
   uname(&system);
   return fmt::format("{} ", system.nodename);
+}
+
+// Free bytes do not tell of a quota, or of a limit on the number of files, so it tries as well.
+bool lacks_room_for_catalog(const BackupPlace& folder) {
+  const std::string catalog = folder.path_of(kCatalogFile);
+  const uint64_t bytes = std::filesystem::file_size(catalog) + kMostWriterBytes;
+  if (std::filesystem::space(folder.url).available < bytes) return true;
+  const std::string path = catalog + ".trial";
+  const Descriptor trial(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  int error = errno;
+  if (trial.get() >= 0) {
+    unlink(path.c_str());
+    error = posix_fallocate(trial.get(), 0, static_cast<off_t>(bytes));
+  }
+  return error == ENOSPC || error == EDQUOT;
 }
 
 Bytes seal(const Json& contents) {
@@ -218,10 +234,7 @@ void Repository::wait_out_writer(const BackupCatalog& seen) const {
 
 uint64_t Repository::make_room(
     const std::function<std::set<uint64_t>(const BackupCatalog&)>& going) const {
-  const auto is_full = [&] {
-    return std::filesystem::space(place_.url).available <
-           std::filesystem::file_size(place_.path_of(kCatalogFile)) + kMostWriterBytes;
-  };
+  const auto is_full = [&] { return lacks_room_for_catalog(place_); };
   if (!place_.is_folder() || !is_full()) return 0;
   const Descriptor lock = lock_folder();
   ObjectStore::Entries leftovers = store_->list("");
@@ -234,7 +247,12 @@ uint64_t Repository::make_room(
   uint64_t bytes = all_read && !may_be_at_work(catalog.writer) ? remove_files(leftovers) : 0;
   if (!is_full()) return bytes;
   const std::set<uint64_t> numbers = going(catalog);
-  if (!numbers.empty()) store_->remove(kMarkFile);
+  // Another machine's command may only be paused. Its files stay until the catalog has stopped it.
+  const bool has_leftovers = all_read && std::ranges::any_of(leftovers, [](const auto& file) {
+                               return is_backup_file(file.first);
+                             });
+  if (!numbers.empty() || (has_leftovers && may_be_at_work(catalog.writer)))
+    store_->remove(kMarkFile);
   for (const CatalogEntry& entry : catalog.entries()) {
     if (!numbers.contains(entry.number) || !is_full()) continue;
     bytes += remove_files(store_->list(entry.listing.name));

@@ -8,6 +8,9 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kFetchWait = 5ms;
+// A seek throws away what has been fetched, so a reject that is near is reached by reading on.
+constexpr size_t kBytesBeforeSeek = 4 << 20;
+constexpr size_t kBytesPerMessage = 64;
 
 using Contents = std::pair<Field, Field>;  // A message's key and value.
 
@@ -49,6 +52,7 @@ bool would_keep_rejects(const StreamInfo& stream, const RecordBatch& rejects, Fe
     own.erase(own.begin(), own.lower_bound(bounds.begin));
     if (!own.empty()) consumer.start(partition, own.begin()->first);
   }
+  std::map<int32_t, size_t> passed_bytes;
   while (!consumer.started().empty()) {
     const KafkaConsumer::Message message = consumer.next(KafkaConsumer::kAnswerTime);
     if (!message && consumer.is_busy()) continue;
@@ -56,15 +60,24 @@ bool would_keep_rejects(const StreamInfo& stream, const RecordBatch& rejects, Fe
       throw Error(ErrorCode::kUnavailable, "cannot read the topic '{}': no broker answers",
                   consumer.topic());
     }
-    if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR) return false;
+    const bool is_end = message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
+    if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR && !is_end) return false;
     std::map<int64_t, Contents>& own = unproven.at(message->partition);
-    const auto [offset, contents] = *own.begin();
-    if (message->offset < offset) continue;
-    const Contents found(kept_part(message->key, message->key_len),
-                         kept_part(message->payload, message->len));
-    if (message->offset != offset || found != contents) return false;
-    own.erase(offset);
-    if (own.empty()) consumer.stop(message->partition);
+    size_t& passed = passed_bytes[message->partition];
+    passed += kBytesPerMessage + message->key_len + message->len;
+    // The stream writes nothing for a gap, such as compaction leaves.
+    own.erase(own.begin(), own.lower_bound(message->offset));
+    if (is_end && !own.empty()) return false;
+    if (const auto reject = own.extract(message->offset)) {
+      const Contents found(kept_part(message->key, message->key_len),
+                           kept_part(message->payload, message->len));
+      if (found != reject.mapped()) return false;
+      passed = 0;
+    }
+    if (!own.empty() && passed < kBytesBeforeSeek) continue;
+    consumer.stop(message->partition);
+    if (!own.empty()) consumer.start(message->partition, own.begin()->first);
+    passed = 0;
   }
   return true;
 }
