@@ -40,8 +40,9 @@ struct CopyJob {
 
   OfferJob offer;
   JobCopy job;
+  std::set<NodeId> given_up_by;
 
-  CW_FIELDS(offer, job)
+  CW_FIELDS(offer, job, given_up_by)
 };
 
 enum class Difference : uint8_t {
@@ -178,10 +179,18 @@ JobBackups::Partner JobBackups::choose_partner(const JobEntry& job,
   const bool may_stay = !is_gone(old) && !tried.contains(old.node) &&
                         (!job.summary.ended() || job.is_copy_current() || answers(old.node));
   if (may_stay && spread_with(old.node) == Spread{2, 2}) return old;
-  const NodeId best =
-      jobs::choose_backup_node(job.summary.id, view_.self(), layout, [&](NodeId node) {
-        return answers(node) && layout.node(node)->is_staying() && !tried.contains(node);
-      });
+  const auto best_besides = [&](const std::set<NodeId>& avoided) {
+    return jobs::choose_backup_node(job.summary.id, view_.self(), layout, [&](NodeId node) {
+      return answers(node) && layout.node(node)->is_staying() && !tried.contains(node) &&
+             !avoided.contains(node);
+    });
+  };
+  NodeId best = best_besides({});
+  if (!job.summary.ended() && job.given_up_by.contains(best)) {
+    // That one would only hand the job back, if its disk is why it gave it up.
+    const NodeId other = best_besides(job.given_up_by);
+    if (other && spread_with(best) <= spread_with(other)) best = other;
+  }
   if (may_stay && (!best || spread_with(best) <= spread_with(old.node))) return old;
   return best ? Partner{best, layout.node(best)->incarnation} : Partner{};
 }
@@ -260,7 +269,7 @@ Task<CopyVerdict> JobBackups::place_copy(JobPtr job, JobPtr form) {
 Task<CopyVerdict> JobBackups::send_copy(Address address, JobPtr form, bool may_borrow) {
   const auto copy = std::make_shared<CopyJob>(
       OfferJob{self(), form->summary.id, form->place_on(view_.self()), ShelfNeed::of(*form)},
-      JobCopy::outline(*form, env_.now()));
+      JobCopy::outline(*form, env_.now()), form->given_up_by);
   copy->offer.need.may_borrow = may_borrow;
   uint64_t& bytes = copy->offer.need.bytes;
   const uint64_t most = std::min(kMostCopiedBytes, env_.memory().reservable() / 8);
@@ -325,6 +334,7 @@ Task<CopyVerdict> JobBackups::receive(CopyJob copy) {
   const JobPtr job = std::move(copy.job).to_entry(env_.now());
   job->is_copy = job->is_guest = true;
   job->partner = copy.offer.sender;
+  job->given_up_by = std::move(copy.given_up_by);
   book_.keep(job);
   co_return CopyVerdict::kKept;
 }
@@ -443,6 +453,7 @@ Task<> JobBackups::take_over_unless_stale(JobPtr job) {
 
 void JobBackups::take_over(const JobPtr& job) {
   if (!std::exchange(job->is_copy, false)) return;
+  if (!is_gone(job->partner)) job->given_up_by.insert(job->partner.node);
   job->partner = {};
   if (!job->summary.ended()) {
     CW_PROBE("server.job_taken_over");

@@ -85,7 +85,8 @@ struct JobEntry {
   // A request whose result was too large to copy, and has been picked up from the other node.
   bool is_spare = false;
   uint64_t takeovers = 0;
-  bool is_tended = false;  // It is being copied or taken over.
+  std::set<NodeId> given_up_by;  // Earlier drivers that were up when it was taken from them.
+  bool is_tended = false;        // It is being copied or taken over.
   Time copy_after;
 
   Promise<> ended;

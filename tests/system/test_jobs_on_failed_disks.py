@@ -42,29 +42,35 @@ def outcome_of(tmp_path):
 
 
 @contextlib.contextmanager
-def with_own_disk(folder, nodes, **settings):
+def with_own_disk(folder, nodes, choose=lambda cluster: [BAD], **settings):
     with LocalCluster(folder / "cluster", nodes, settings).running() as cluster:
-        point = cluster.nodes[BAD]["dir"]
+        points = [cluster.nodes[index]["dir"] for index in choose(cluster)]
         cluster.command("down")
         move = 'cd "$1" && mount -o loop "$0" "$1" && cp -a . "$1"'
-        subprocess.run(["sh", "-c", move, folder / "disk.img", point], check=True)
+        for point in points:
+            image = folder / "mounted.img"
+            subprocess.run(["cp", "--sparse=always", folder / "disk.img", image], check=True)
+            subprocess.run(["sh", "-c", move, image, point], check=True)
+            image.unlink()
         try:
             cluster.up()
             yield cluster
         finally:
-            subprocess.run(["fsfreeze", "--unfreeze", point], capture_output=True)
+            for point in points:
+                subprocess.run(["fsfreeze", "--unfreeze", point], capture_output=True)
             cluster.kill_all()
-            subprocess.run(["umount", "--lazy", point], check=True)
+            for point in points:
+                subprocess.run(["umount", "--lazy", point], check=True)
 
 
-def mount_point(cluster):
-    point = Path(cluster.nodes[BAD]["dir"])
+def mount_point(cluster, index=BAD):
+    point = Path(cluster.nodes[index]["dir"])
     assert point.stat().st_dev != cluster.folder.stat().st_dev, "the image is not mounted"
     return point
 
 
-def fill_disk(cluster):
-    point = mount_point(cluster)
+def fill_disk(cluster, index=BAD):
+    point = mount_point(cluster, index)
     left = 8 << 20  # So that the store notices nothing.
     with open(point / "filler", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(point).free - left)
@@ -149,6 +155,29 @@ def meet_a_bad_disk(folder, fault, driver, moment):
         wait_until(lambda: probe(cluster, moment), 100, moment)
         globals()[fault](cluster)
         return answer_or_error(job)
+
+
+def each_others_backups(cluster):
+    """The two with the highest ids, for a job that begins on the last."""
+    ids = {node["address"]: node["id"] for node in connect_through(cluster, 0).status()["nodes"]}
+    return sorted(range(3), key=lambda index: ids[cluster.nodes[index]["address"]])[1:]
+
+
+def begin_on_one_of_two_full_disks(folder):
+    settings = dict(workers=1, node_memory_bytes="900M", job_memory_bytes="32M")
+    with with_own_disk(folder, 3, each_others_backups, **settings) as cluster:
+        full = each_others_backups(cluster)
+        db, draw = connect_through(cluster, full[-1]), random.Random(1)
+        table = db.create_table("texts", {"id": "int", "text": "str"}, "id")
+        table.load([{"id": i, "text": draw.randbytes(400).hex()} for i in range(RECORDS)])
+        for index in full:
+            fill_disk(cluster, index)
+        job = table.submit(chunkwise.Source(HOT_LIST, "f"), timeout=100)
+        return answer_or_error(db.job(job.id))  # Which cannot submit it again.
+
+
+def test_a_job_is_not_passed_between_two_full_disks(outcome_of):
+    assert outcome_of(begin_on_one_of_two_full_disks) == "800"
 
 
 @pytest.mark.parametrize("fault", ["fail_disk", "fill_disk", "hang_disk"])
