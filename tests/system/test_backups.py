@@ -388,6 +388,7 @@ def test_a_paused_backup_is_taken_over_and_does_no_harm_when_it_wakes(start_clus
             lambda: any(e["added_bytes"] > s3.bytes_put * 0.9 for e in listed(cluster, PLACE))
         )
         first.send_signal(signal.SIGSTOP)
+        assert probe(cluster, "backup.layer_saved") <= 6
         gate.opened.set()
         wait_until(lambda: probe(cluster, "backup.layer_saved") == 8)
         sent = s3.bytes_put

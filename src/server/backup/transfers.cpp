@@ -184,9 +184,10 @@ Task<SavedLayer> Transfers::save_here(SaveLayer request) {
   const KeyInterval keys = order.keys;
   auto writer = std::make_shared<LayerWriter>(std::move(order), table.schema, page_bytes_);
   co_await read_into(writer, std::move(table), request.snapshot, keys);
-  CW_PROBE("backup.layer_saved");
-  co_return co_await compute(
+  SavedLayer saved = co_await compute(
       [writer = std::move(writer)]() mutable { return std::exchange(writer, {})->finish(); });
+  CW_PROBE("backup.layer_saved");
+  co_return saved;
 }
 
 Task<std::optional<uint64_t>> Transfers::find_damaged_pages(const LayerOrder& order) {
