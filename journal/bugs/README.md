@@ -629,3 +629,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-646: A stream was refused its own rejects once one was compacted away](promise-646-compacted-reject.md)
 - [hang-650: A job was passed between two full disks](hang-650-between-two-full-disks.md)
 - [test-658: A backup's layer was counted as saved before its files were put](test-658-a-layer-counted-before-it-was-saved.md)
+- [hang-655: A drain waited for a result that was picked up while its node was stopped](hang-655-drain-after-a-missed-pick-up.md)

@@ -84,9 +84,14 @@ struct JobNews {
   using Reply = Empty;
 
   std::map<JobId, JobPlace> places;
+  std::set<JobId> unclaimed;  // Those whose answers the sender believes nobody has picked up.
 
-  CW_FIELDS(places)
+  CW_FIELDS(places, unclaimed)
 };
+
+bool has_answer(const JobEntry& job) {
+  return job.has_answered() && !job.is_stub && !job.should_be_retried;
+}
 
 Error unconfirmed_cancel_error(JobId job) {
   return {ErrorCode::kOutcomeUnknown,
@@ -106,6 +111,10 @@ JobBackups::JobBackups(Env& env, StoreNode& store, JobService& jobs, JobOpener& 
   service_.serve<JobNews>([this](const JobNews& news) {
     for (const auto& [id, place] : news.places) {
       if (const JobPtr job = book_.entry(id)) yield_to(place, job);
+    }
+    for (const JobId id : news.unclaimed) {
+      const JobPtr job = book_.entry(id);
+      if (job && has_answer(*job) && !job->is_unclaimed) announce_pick_up(env_, view_, id);
     }
     return Empty{};
   });
@@ -431,6 +440,7 @@ void JobBackups::spread_news() {
     if (!job || job->is_given_up) continue;
     for (const NodeId node : jobs::nodes_near(id, view_.layout(), jobs::kNodesSearched)) {
       all[node].places[id] = job->place_on(view_.self());
+      if (has_answer(*job) && job->is_unclaimed) all[node].unclaimed.insert(id);
     }
   }
   for (const auto& [node, news] : all) {

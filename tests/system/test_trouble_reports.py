@@ -144,3 +144,37 @@ def test_no_node_stays_for_a_result_that_was_picked_up_from_another(start_cluste
     for address in drained:
         cluster.command("drain", address)
     wait_until(lambda: len(cluster.status()["nodes"]) == 3, what="the nodes' removal")
+
+
+def test_a_node_hears_of_a_pick_up_that_its_new_backup_node_missed_too(start_cluster, tmp_path):
+    cluster = start_cluster(6, **SMALL)
+    cluster.connect().create_table("t", {"id": "int"}, "id").write([{"id": 1}])
+    addresses = [node["address"] for node in cluster.nodes]
+    (tmp_path / "jobs.py").write_text(JOBS)
+
+    def submit(function, address):
+        line = ["run", f"{tmp_path}/jobs.py:{function}", "--table", "t", "--detach"]
+        return cluster.command(*line, "--address", address).stdout.strip()
+
+    def backup():
+        described = json.loads(fetch(addresses[0], f"/v1/jobs/{job}", cluster.token)[1])
+        address = described.get("state") == "done" and described["backup"]
+        return address != addresses[5] and address
+
+    job = submit("quick", addresses[5])
+    holders = {wait_until(backup, what="the result's copy")}
+    os.kill(cluster.nodes[5]["pid"], signal.SIGTERM)
+    wait_until(lambda: not cluster.is_running(5), what="the node's end")
+    holders.add(wait_until(backup, what="a new copy"))
+    cluster.command("result", job)
+
+    # The two that know of the pick-up take no copy while they drain, and these jobs keep them here.
+    for address in holders:
+        submit("endless", address)
+        cluster.command("drain", address)
+    cluster.command("up")
+    cluster.command("drain", addresses[5])
+    wait_until(
+        lambda: all(node["address"] != addresses[5] for node in cluster.status()["nodes"]),
+        what="the node's removal",
+    )
