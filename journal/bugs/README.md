@@ -630,3 +630,6 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-650: A job was passed between two full disks](hang-650-between-two-full-disks.md)
 - [test-658: A backup's layer was counted as saved before its files were put](test-658-a-layer-counted-before-it-was-saved.md)
 - [hang-655: A drain waited for a result that was picked up while its node was stopped](hang-655-drain-after-a-missed-pick-up.md)
+- [hang-661: A small node waited for a trim that a larger leader never made](hang-661-small-node-never-trims.md)
+- [hang-662: A waiting change hurried no flush](hang-662-waiting-change-hurried-no-flush.md)
+- [hang-663: A killed load makes its own rerun fail](hang-663-rerun-of-killed-load.md)

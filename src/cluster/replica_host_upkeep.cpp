@@ -14,8 +14,12 @@ Task<> ReplicaHost::sync_forever() {
     }
     follow_view();
     const uint64_t limit = settings_.untrimmed_limit(view_.layout().nodes().size());
-    const bool pressed =
-        std::exchange(sync_wanted_, false) || view_.horizon().untrimmed_bytes > limit / 4;
+    const auto awaits_trim = [&](const auto& table) {
+      return !view_.has_room_in_history(table.second.creator);
+    };
+    const bool pressed = std::exchange(sync_wanted_, false) ||
+                         view_.horizon().untrimmed_bytes > limit / 4 ||
+                         std::ranges::any_of(view_.layout().tables(), awaits_trim);
     if (!pressed && !disk_failing_ && env_.now() - last_sync < settings_.flush_interval) continue;
     const bool unsynced = std::ranges::any_of(in_use_, [](const auto& entry) {
       return entry.second.replica->synced() < entry.second.replica->complete();

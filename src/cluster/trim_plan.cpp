@@ -12,6 +12,8 @@ constexpr size_t kChangesWorthTrimming = 64;
 constexpr size_t kFewRanges = 3;  // One in this many.
 // Saving the state takes several copies of what it says of each chunk.
 constexpr uint64_t kMemoryPerDescribedByte = 64;
+// However much memory the leader has, a node of 128 MiB makes changes wait past this.
+constexpr uint64_t kLargeChangeBytes = 4 << 20;
 
 struct Planner {
   const ClusterState& state;
@@ -104,12 +106,12 @@ struct Planner {
     return bytes > settings.untrimmed_limit(layout.nodes().size()) / 4 * 3;
   }
 
-  // At twice as much a user's changes wait for the trim; see ClusterView::await_room_in_history.
+  // Beyond this a user's changes wait for the trim; see ClusterView::await_room_in_history.
   bool has_large_changes(Epoch through) const {
+    const uint64_t most = std::min(memory / kMemoryPerDescribedByte, kLargeChangeBytes);
     uint64_t bytes = 0;
     return std::ranges::any_of(state.changes(), [&](const LayoutChange& change) {
-      return change.epoch <= through &&
-             (bytes += described_bytes(change)) > memory / kMemoryPerDescribedByte;
+      return change.epoch <= through && (bytes += described_bytes(change)) > most;
     });
   }
 

@@ -6,6 +6,7 @@ import os
 import re
 import select
 import shutil
+import time
 
 import pytest
 from ledgers import FIXED_RANGES, probe
@@ -66,29 +67,81 @@ def test_a_users_staged_pages_stop_short_of_the_nodes_memory(start_cluster, repe
 
 
 @pytest.mark.bursts
-@pytest.mark.parametrize("kind", ["presplit", "create"])
-def test_a_users_large_changes_wait_for_the_log_to_be_trimmed(start_cluster, kind):
-    cluster = start_cluster(1, node_memory_bytes="256M", flush_interval="1h", **FIXED_RANGES)
-    db = cluster.connect()
-    ours = db.create_table("ours", {"id": "int"}, "id")
-    ours.write([{"id": 1}])  # No trim passes it until it is flushed.
-    api, as_bob = Api(cluster), {"authorization": f"Bearer {db.users.add('bob')}"}
+@pytest.mark.known_issue("hang-663", race=True)
+def test_an_idle_load_gives_its_room_to_its_rerun(start_cluster):
+    cluster = start_cluster(
+        1, node_memory_bytes="256M", load_timeout="2min", snapshot_retention="8s", **FIXED_RANGES
+    )
+    api, as_bob = Api(cluster), {"authorization": f"Bearer {cluster.connect().users.add('bob')}"}
+    page = [{"k": f"{number:03}".ljust(4000, "x")} for number in range(100)]
     api.post("/v1/tables", {"name": "own", "columns": {"k": "str"}, "key": ["k"]}, **as_bob)
-    keys = [[f"{number:03}".ljust(4000, "x")] for number in range(100)]
+    api.post("/v1/tables/own/presplit?ranges=100", [[row["k"]] for row in page], **as_bob)
+
+    def stage(load, number):
+        return api.send("POST", f"/v1/tables/own/stage?load={load}&page={number}", page, **as_bob)
+
+    assert any(b"in one user's share" in stage(1, number)[1] for number in range(40))
+    time.sleep(4)  # Idle for twice as long as a purge would allow.
+    response, text = stage(2, 0)
+    assert response.status == 200, text
+
+
+LONG_KEYS = [[f"{number:03}".ljust(4000, "x")] for number in range(100)]
+
+
+def large_change_of_bob(cluster, kind, timeout, node=0):
+    api = Api(cluster, node)
+    as_bob = {"authorization": f"Bearer {cluster.connect().users.add('bob')}"}
+    api.post("/v1/tables", {"name": "own", "columns": {"k": "str"}, "key": ["k"]}, **as_bob)
     columns = {"k": "int"} | {f"c{n}".ljust(128, "x"): "int?" for n in range(1000)}
 
     def change():
         if kind == "presplit":
-            return api.send("POST", "/v1/tables/own/presplit?ranges=100&timeout=3", keys, **as_bob)
+            return api.send(
+                "POST", f"/v1/tables/own/presplit?ranges=100&timeout={timeout}", LONG_KEYS, **as_bob
+            )
         api.send("DELETE", "/v1/tables/wide", **as_bob)
         table = {"name": "wide", "columns": columns, "key": ["k"]}
-        return api.send("POST", "/v1/tables?timeout=3", table, **as_bob)
+        return api.send("POST", f"/v1/tables?timeout={timeout}", table, **as_bob)
 
+    return change
+
+
+@pytest.mark.bursts
+@pytest.mark.parametrize("kind", ["presplit", "create"])
+def test_a_users_large_changes_wait_for_the_log_to_be_trimmed(start_cluster, kind):
+    cluster = start_cluster(
+        3, node_memory_bytes="256M", rehome_after="1h", flush_interval="1s", **FIXED_RANGES
+    )
+    cluster.connect().create_table("ours", {"id": "int"}, "id").write([{"id": 1}])
+    change = large_change_of_bob(cluster, kind, timeout=3)
+    cluster.kill(2)  # No trim passes what it has synced.
     assert any(b"too many large changes" in change()[1] for _ in range(100))
     anns = new_user(cluster, "ann").create_table("anns", {"k": "str"}, "k")
-    assert anns.presplit([{"k": key} for (key,) in keys], 1 << 60) == 100
-    ours.purge()  # It flushes.
+    assert anns.presplit([{"k": key} for (key,) in LONG_KEYS], 1 << 60) == 100
+    cluster.up()
     wait_until(lambda: change()[0].status == 200)
+
+
+@pytest.mark.bursts
+def test_a_large_leader_trims_for_changes_through_a_small_node(start_cluster):
+    cluster = start_cluster(3, node_memory_bytes="2G", flush_interval="1s", **FIXED_RANGES)
+    cluster.size, cluster.settings["node_memory_bytes"] = 4, "256M"
+    cluster.up()
+    change = large_change_of_bob(cluster, "presplit", timeout=30, node=3)
+    for _ in range(24):
+        response, text = change()
+        assert response.status == 200, text
+
+
+@pytest.mark.bursts
+def test_a_waiting_change_hurries_the_flush(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M", flush_interval="1h", **FIXED_RANGES)
+    cluster.connect().create_table("ours", {"id": "int"}, "id").write([{"id": 1}])
+    change = large_change_of_bob(cluster, "presplit", timeout=30)
+    for _ in range(24):
+        response, text = change()
+        assert response.status == 200, text
 
 
 def endless_job_of_bob(cluster):
