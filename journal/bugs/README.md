@@ -249,6 +249,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-473: One machine could stop the log while its members changed](promise-473-a-machine-with-two-of-four-seats.md)
 - [hang-565: A drain left the log's majority to nodes in maintenance](hang-565-a-drain-left-the-log-to-nodes-in-maintenance.md)
 - [loss-630: The log still lost a write beside an emptied machine](loss-630-an-empty-machine-counted-as-one-loss.md)
+- [hang-640: A copy under way landed on a range's second node in maintenance](hang-640-copy-under-way-lands-in-maintenance.md)
+- [hang-641: A table made during drains rested on two nodes in maintenance](hang-641-new-table-rests-on-maintenance.md)
 
 ## A check did not know of a newer kind of change
 
@@ -302,6 +304,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-632: A stream with transactions and many partitions never caught up](hang-632-a-stream-with-transactions-fell-behind.md)
 - [hang-633: A first reading stopped if its log started above offset 0](hang-633-a-first-reading-above-offset-zero.md)
 - [loss-631: A stream of 0.4 passed a tombstone that went during the upgrade](loss-631-an-upgraded-stream-passed-a-gap.md)
+- [hang-645: A long topic could not be read again with its own table of rejects](hang-645-old-rejects-far-apart.md)
+- [promise-646: A stream was refused its own rejects once one was compacted away](promise-646-compacted-reject.md)
 
 ## A job's copies did not learn what became of it
 
@@ -311,6 +315,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-441: Results that were taken over crowded out copies](loss-441-taken-over-results-crowd-out-copies.md)
 - [loss-483: Any purge or restart cost the results of a dropped table](loss-483-results-of-a-dropped-table.md)
 - [promise-480: A large result that had been picked up was lost with its node](promise-480-large-result-not-run-again.md)
+- [hang-650: A job was passed between two full disks](hang-650-between-two-full-disks.md)
+- [hang-655: A drain waited for a result that was picked up while its node was stopped](hang-655-drain-after-a-missed-pick-up.md)
 
 ## A refusal was given for what may have been done
 
@@ -620,16 +626,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-333: A save's audit event had no digest](promise-333-a-save-had-no-digest.md)
 - [promise-536: Load balancers kept sending clients to a node in maintenance](promise-536-ready-in-maintenance.md)
 - [hang-567: Backups could not be removed from a full volume](hang-567-backups-could-not-be-removed-from-a-full-volume.md)
-- [hang-640: A copy under way landed on a range's second node in maintenance](hang-640-copy-under-way-lands-in-maintenance.md)
-- [hang-641: A table made during drains rested on two nodes in maintenance](hang-641-new-table-rests-on-maintenance.md)
-- [hang-645: A long topic could not be read again with its own table of rejects](hang-645-old-rejects-far-apart.md)
 - [hang-647: `backups remove` failed on two more kinds of full volume](hang-647-other-full-volumes.md)
 - [hang-648: The check of old rejects can outlast its request](hang-648-many-old-rejects.md)
 - [hang-649: Another host cannot clear a volume that the first backup filled](hang-649-first-backup-fills-volume.md)
-- [promise-646: A stream was refused its own rejects once one was compacted away](promise-646-compacted-reject.md)
-- [hang-650: A job was passed between two full disks](hang-650-between-two-full-disks.md)
 - [test-658: A backup's layer was counted as saved before its files were put](test-658-a-layer-counted-before-it-was-saved.md)
-- [hang-655: A drain waited for a result that was picked up while its node was stopped](hang-655-drain-after-a-missed-pick-up.md)
 - [hang-661: A small node waited for a trim that a larger leader never made](hang-661-small-node-never-trims.md)
 - [hang-662: A waiting change hurried no flush](hang-662-waiting-change-hurried-no-flush.md)
 - [hang-663: A killed load makes its own rerun fail](hang-663-rerun-of-killed-load.md)
