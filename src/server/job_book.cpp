@@ -16,8 +16,6 @@ namespace {
 
 constexpr Duration kBetweenParts = 10s;  // Of a result that is being picked up.
 constexpr Duration kLongestSpared = 1min;
-constexpr Duration kSuccessionLife = 10min;
-constexpr size_t kMostSuccessions = 10'000;
 constexpr Duration kShelfLife = 24h;
 constexpr Duration kTendInterval = 1s;
 constexpr Duration kRightsTimeout = 5s;
@@ -323,33 +321,19 @@ void JobBook::supersede(JobEntry& job) {
 
 void JobBook::note(const Succession& succession) {
   if (!succession.call) return;
-  const auto [known, is_new] = successions_.try_emplace(succession.call, succession);
-  if (is_new) successions_by_age_.emplace_back(env_.now(), succession.call);
-  if (succession.attempt > known->second.attempt) known->second = succession;
+  successions_.note(succession, env_.now());
   end_superseded();
-}
-
-bool JobBook::remembers(const Succession& succession) const {
-  const auto known = successions_.find(succession.call);
-  return known != successions_.end() && known->second.attempt == succession.attempt;
 }
 
 void JobBook::end_superseded() {
   std::vector<JobPtr> superseded;
   for (const auto& [id, job] : all_) {
-    const auto later = successions_.find(job->origin.call);
-    if (later != successions_.end() && id != later->second.job &&
-        job->origin.attempt.number < later->second.attempt) {
-      superseded.push_back(job);
-    }
+    if (successions_.is_superseded(*job)) superseded.push_back(job);
   }
   for (const JobPtr& job : superseded) {
     supersede(*job);
   }
-  for (auto& old = successions_by_age_; !old.empty(); old.pop_front()) {
-    if (old.size() <= kMostSuccessions && env_.now() - old.front().first < kSuccessionLife) break;
-    successions_.erase(old.front().second);
-  }
+  successions_.forget_old(env_.now());
 }
 
 void JobBook::stop(JobEntry& job, JobFailure failure) {

@@ -3,13 +3,12 @@
 // keep here (job_backups.h). For the node's thread only.
 #pragma once
 
-#include <deque>
-
 #include "server/access.h"
 #include "server/audit_log.h"
 #include "server/job_shelves.h"
 #include "server/metrics.h"
 #include "server/settings.h"
+#include "server/successions.h"
 
 namespace chunkwise {
 
@@ -36,7 +35,7 @@ class JobBook {
   void supersede(JobEntry& job);
   // Does that to the call's earlier jobs, and for a while to any that come late.
   void note(const Succession& succession);
-  bool remembers(const Succession& succession) const;
+  bool remembers(const Succession& succession) const { return successions_.is_latest(succession); }
 
   // For a copy, or a job that has ended. It replaces whatever has that id.
   void keep(const JobPtr& job);
@@ -112,8 +111,7 @@ class JobBook {
   // The newest result that found no room there. It stays only while nothing needs its memory.
   JobPtr oversize_;
   Duration oversize_spared_{};  // For a pick-up, though its memory was needed.
-  std::map<CallId, Succession> successions_;
-  std::deque<std::pair<Time, CallId>> successions_by_age_;
+  Successions successions_;
   Epoch last_purge_;
   std::shared_ptr<void> listening_;
   Service service_;
