@@ -150,10 +150,10 @@ def test_results_that_were_taken_over_leave_room_for_copies(start_cluster, each)
     follower(cluster)
     jobs = [finished(cluster, node, text_of(1_000_000)) for node in [0, 1, 2] * each]
     for node in 0, 1, 2, 0, 1:
-        wait_until(lambda: all_have_copies(cluster, jobs), what="new copies")
+        wait_until(lambda: all_have_copies(cluster, jobs), 15, "new copies")
         cluster.kill(node)
         cluster.up()
-    wait_until(lambda: all_have_copies(cluster, jobs), what="new copies")
+    wait_until(lambda: all_have_copies(cluster, jobs), 15, "new copies")
     assert [len(cluster.connect().job(job).result()) for job in jobs] == [1_000_000] * 3 * each
 
 

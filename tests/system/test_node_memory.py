@@ -137,10 +137,10 @@ def test_a_hot_key_s_list_that_fits_no_worker_is_named_unless_it_is_paged(start_
 
 
 @pytest.mark.bursts
-@pytest.mark.parametrize("limit", ["48M", "16M"])
-def test_a_job_that_page_files_can_hold_always_gets_them(start_cluster, limit):
+@pytest.mark.parametrize("limit, width", [("48M", 1000), ("16M", 1000), ("16M", 5000)])
+def test_a_job_that_page_files_can_hold_always_gets_them(start_cluster, limit, width):
     table = numbers_in(start_cluster(3, workers=1, job_memory_bytes=limit), 100_000)
-    assert [table.run(middle_of_the_hot_list, width=1000) for _ in range(3)] == [1000] * 3
+    assert [table.run(middle_of_the_hot_list, width=width) for _ in range(3)] == [width] * 3
 
 
 @pytest.mark.known_issue("hang-14", race=True)
