@@ -10,7 +10,7 @@ Found by an independent tester (a model).
 
 **Rejected, by reasoning.** To prefer a node on the driver's own machine would let one machine's loss end the job. To rotate the choice by the number of takeovers needs no new field, but tries full disks again.
 
-**Not covered.** Backup nodes are among the few near the job's first node. If all of those are full, and a distant node is not, the job should still go round until its timeout. That was read in the code, and not tried.
+**Not covered.** Backup nodes are among the few near the job's first node. From the code it seemed that, if all of those are full, the job would go round until its timeout. In one trial with seven full disks of eight it did not: it ended in `Unavailable` after ten starts, and named a full disk.
 
 **Test.** `test_a_job_is_not_passed_between_two_full_disks`, in `tests/system/test_jobs_on_failed_disks.py`.
 
