@@ -113,7 +113,7 @@ void AuditFile::thin_out() {
     require_room(file_bytes_);
     AuditShares shares;
     // One that cannot be read stays as it is.
-    for (const auto pass : {&AuditShares::weigh, &AuditShares::count}) {
+    for (const auto pass : {&AuditShares::weigh, &AuditShares::find_answer, &AuditShares::count}) {
       std::erase_if(files, [&](const posix::Path& path) {
         const Visitor visit = std::bind_front(pass, &shares);
         return !capture([&] { read_lines(open_lines(path), path, visit); }).ok();

@@ -53,11 +53,12 @@ std::string_view AuditLine::time_of(std::string_view text) {
   return text.starts_with(kBeforeTime) ? text.substr(kBeforeTime.size(), kTimeBytes) : "";
 }
 
-bool AuditLine::is_same_event(std::string_view one, std::string_view other) {
-  const auto identity = [](std::string_view text) {
-    return text.substr(0, text.substr(0, kMostBytesThroughStep).find(kBeforeStep));
-  };
-  return identity(one) == identity(other);
+std::string_view AuditLine::event_of(std::string_view text) {
+  return text.substr(0, text.substr(0, kMostBytesThroughStep).find(kBeforeStep));
+}
+
+bool AuditLine::is_arrival(std::string_view text) {
+  return text.find(R"(,"status":202)") != text.npos;
 }
 
 bool AuditLine::matches(const Inquiry& inquiry) const {

@@ -10,9 +10,14 @@ struct AuditLine {
   static std::optional<AuditLine> read(std::string_view text);
   // Without parsing the line. Later times sort later.
   static std::string_view time_of(std::string_view text);
-  // Whether both are of one event. A request may have a line for each step, and its latest sorts
-  // last.
-  static bool is_same_event(std::string_view one, std::string_view other);
+  // The same for all lines of one event. A request may have a line for each step, and its latest
+  // sorts last.
+  static std::string_view event_of(std::string_view text);
+  static bool is_same_event(std::string_view one, std::string_view other) {
+    return event_of(one) == event_of(other);
+  }
+  // Whether it only says that a change was asked for.
+  static bool is_arrival(std::string_view text);
 
   bool matches(const Inquiry& inquiry) const;
   // "source", "job", "refused", or a change's route.

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/checksum.h"
 #include "cluster/layout_rules.h"
 #include "server/audit_line.h"
 
@@ -21,11 +22,29 @@ constexpr size_t kDepthOfDays = 4;
 }  // namespace
 
 void AuditShares::weigh(std::string_view text) {
+  if (AuditLine::is_arrival(text)) arrived_.insert(checksum(AuditLine::event_of(text)));
   if (text.find(R"("of_others":)") == text.npos) return;
   const AuditLine line = AuditLine::read(text).value_or(AuditLine());
   auto& weights = weights_[{line.user, line.kind()}];
   for (const std::string& table : line.of_others) {
     if (weights.size() < kMaxTables || weights.contains(table)) weights[table] += text.size();
+  }
+}
+
+void AuditShares::find_answer(std::string_view line) {
+  const uint64_t event = checksum(AuditLine::event_of(line));
+  if (arrived_.contains(event) && !AuditLine::is_arrival(line)) answered_.insert(event);
+}
+
+bool AuditShares::is_outdated(std::string_view line) const {
+  return AuditLine::is_arrival(line) && answered_.contains(checksum(AuditLine::event_of(line)));
+}
+
+void AuditShares::count(std::string_view line) {
+  if (is_outdated(line)) {
+    ++outdated_lines_;
+  } else {
+    share_of(line, line.size() + 1);
   }
 }
 
@@ -83,7 +102,7 @@ void AuditShares::cut(Share& share, uint64_t room, size_t depth) {
 
 void AuditShares::date(std::string_view line) {
   Share& share = share_of(line, 0);
-  if (share.excess == 0) return;
+  if (share.excess == 0 || is_outdated(line)) return;
   share.oldest[std::string(AuditLine::time_of(line))] += line.size() + 1;
   for (share.oldest_bytes += line.size() + 1; share.oldest_bytes > share.excess;) {
     const auto newest = std::prev(share.oldest.end());
@@ -96,6 +115,10 @@ void AuditShares::date(std::string_view line) {
 
 bool AuditShares::drops(std::string_view line) {
   if (!has_excess()) return false;
+  if (is_outdated(line)) {
+    --outdated_lines_;
+    return true;
+  }
   auto& oldest = share_of(line, 0).oldest;
   const auto due = oldest.find(std::string(AuditLine::time_of(line)));
   if (due == oldest.end()) return false;

@@ -5,6 +5,8 @@
 // thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <cstdint>
 #include <map>
@@ -14,14 +16,15 @@ namespace chunkwise {
 
 class AuditShares {
  public:
-  // First weigh every line, then count every line, then fit, then date every line, and then ask
+  // Give every line to each of these three in turn, then fit, then date every line, and then ask
   // about each. They may come in any order, as copies do when they are mended.
   void weigh(std::string_view text);
-  void count(std::string_view line) { share_of(line, line.size() + 1); }
+  void find_answer(std::string_view line);
+  void count(std::string_view line);
   void fit_into(uint64_t room) { cut(all_, room, 0); }
   void date(std::string_view line);
   bool drops(std::string_view line);
-  bool has_excess() const { return accounts_in_excess_ > 0; }
+  bool has_excess() const { return accounts_in_excess_ > 0 || outdated_lines_ > 0; }
 
  private:
   struct Share {
@@ -36,12 +39,19 @@ class AuditShares {
   // The user, the kind, whose tables, the tables and the day.
   using Account = std::array<std::string, 5>;
 
+  // The arrival of a request that was answered. It goes first, as it is in another share than a
+  // refusal, and by itself would say that the change may have been made.
+  bool is_outdated(std::string_view line) const;
   Account account_of(std::string_view text);
   Share& share_of(std::string_view line, uint64_t bytes);
   void cut(Share& share, uint64_t room, size_t depth);
 
   // By user and kind, the bytes of the lines that name each of others' tables.
   std::map<std::pair<std::string, std::string>, std::map<std::string, uint64_t>> weights_;
+  // Checksums of events.
+  absl::flat_hash_set<uint64_t> arrived_;
+  absl::flat_hash_set<uint64_t> answered_;
+  int64_t outdated_lines_ = 0;
   Share all_;
   size_t accounts_in_excess_ = 0;
 };

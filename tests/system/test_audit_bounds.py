@@ -113,6 +113,34 @@ def test_a_full_record_loses_its_oldest_events_whatever_their_order_on_disk(star
     assert 0 < len(kept) < 60 and kept == times[-len(kept) :]
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_refusal_that_is_pushed_out_leaves_no_change_in_doubt(start_cluster, order):
+    cluster = start_cluster(1, audit_bytes=256 << 10, node_memory_bytes="1G")
+    ann = new_user(cluster, "ann")
+    table = ann.create_table("t", {"id": "int"}, "id")
+    table.write([{"id": 1}])
+    ann.tag("in_the_way")
+    table.write([{"id": 2}])
+    job = table.submit(ENDLESS)
+    table.write([{"id": 3}])
+    with ThreadPoolExecutor(1) as pool:
+        purge = pool.submit(table.purge)  # It waits for the job.
+        wait_until(lambda: "/purge" in record_of(cluster.nodes[0]))
+        job.cancel()
+        assert isinstance(purge.exception(), chunkwise.InvalidInput)
+    cluster.command("down")
+    lines = [line for line in record_of(cluster.nodes[0]).splitlines() if "/purge" in line]
+    flood = [json.loads(lines[-1]) | {"request": str(n), "body": "x" * 2000} for n in range(200)]
+    lines = [*lines[::order], *(json.dumps(event, separators=",:") for event in flood)]
+    Path(cluster.nodes[0]["dir"], "audit/events.jsonl").write_text("\n".join(lines) + "\n")
+    cluster.up()
+    cluster.connect().users.add("bob")
+    cluster.command("down")
+    cluster.up()
+    events = cluster.connect().audit(user="ann", limit=1000)
+    assert {event["status"] for event in events} == {400}
+
+
 def test_a_limit_gives_the_newest_events_whatever_their_order_on_disk(start_cluster):
     db = start_cluster(1, node_memory_bytes="1G").connect()
     table = db.create_table("t", {"id": "int"}, "id")
