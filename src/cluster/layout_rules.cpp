@@ -48,7 +48,8 @@ bool still_fit(const Layout& layout, const HolderRuns& runs) {
     return node->takes_data() ||
            (node->draining && node->protocol > 4 && layout.in_maintenance().size() > 1);
   };
-  return !runs.empty() && std::ranges::all_of(runs, [&](const std::vector<NodeId>& set) {
+  if (runs.empty() || rests_on_maintenance(layout, runs)) return false;
+  return std::ranges::all_of(runs, [&](const std::vector<NodeId>& set) {
     return set.size() == layout.copies() && std::ranges::all_of(set, takes_data);
   });
 }
@@ -503,7 +504,7 @@ LayoutChange LayoutRules::operator()(const GiveUpRanges& give_up) const {
   }
   std::vector<NodeId> avoid = give_up.avoid;
   avoid.insert(avoid.end(), give_up.gone.begin(), give_up.gone.end());
-  const HolderRuns spares = implied_runs(layout, give_up.losses.size(), avoid);
+  const HolderRuns spares = spare_runs(layout, give_up.losses.size(), avoid);
   LayoutChange change;
   std::vector<KeyInterval> emptied;
   for (const GiveUpRanges::Loss& loss : give_up.losses) {

@@ -149,6 +149,25 @@ std::vector<Nodes> form_runs(const Layout& layout, size_t count, std::span<const
   return runs;
 }
 
+std::vector<Nodes> runs_beside_maintenance(const Layout& layout, size_t count,
+                                           std::span<const NodeId> avoid, Ties ties) {
+  std::vector<Nodes> runs = form_runs(layout, count, avoid, ties);
+  if (!rests_on_maintenance(layout, runs)) return runs;
+  Nodes avoided(layout.in_maintenance().begin(), layout.in_maintenance().end());
+  avoided.insert(avoided.end(), avoid.begin(), avoid.end());
+  runs = form_runs(layout, count, avoided, ties);
+  // Where too few others are left, draining nodes make up the majority, and their drains wait.
+  const auto is_avoided = [&](NodeId node) { return std::ranges::count(avoided, node) > 0; };
+  for (Nodes& set : runs) {
+    for (const auto& [id, node] : layout.nodes()) {
+      if (set.size() - std::ranges::count_if(set, is_avoided) >= majority_of(set.size())) break;
+      if (!node.draining || is_avoided(id) || std::ranges::count(set, id) > 0) continue;
+      *std::ranges::find_if(set, is_avoided) = id;
+    }
+  }
+  return runs;
+}
+
 }  // namespace
 
 CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_size) {
@@ -166,31 +185,39 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
   return form_sets(layout, nodes, copies, Ties::kFarthest);
 }
 
+bool heeds_maintenance(const Layout& layout) {
+  return !layout.in_maintenance().empty() &&
+         std::ranges::any_of(layout.nodes(),
+                             [](const auto& entry) { return entry.second.protocol > 4; });
+}
+
+bool rests_on_maintenance(const Layout& layout, std::span<const Nodes> runs) {
+  const auto stays = [&](NodeId node) { return !layout.in_maintenance().contains(node); };
+  return heeds_maintenance(layout) && std::ranges::any_of(runs, [&](const Nodes& set) {
+           return std::cmp_less(std::ranges::count_if(set, stays), majority_of(set.size()));
+         });
+}
+
 std::vector<Nodes> choose_runs(const Layout& layout, size_t count, std::span<const NodeId> avoid) {
-  const std::set<NodeId>& out = layout.in_maintenance();
-  const auto keeps_majority = [&](const Nodes& set) {
-    const auto left = std::ranges::count_if(set, [&](NodeId node) { return !out.contains(node); });
-    return std::cmp_greater_equal(left, majority_of(set.size()));
-  };
-  std::vector<Nodes> runs = form_runs(layout, count, avoid, Ties::kFarthest);
-  if (std::ranges::all_of(runs, keeps_majority)) return runs;
-  Nodes avoided(out.begin(), out.end());
-  avoided.insert(avoided.end(), avoid.begin(), avoid.end());
-  runs = form_runs(layout, count, avoided, Ties::kFarthest);
-  // Where too few others are left, draining nodes make up the majority, and their drains wait.
-  const auto is_avoided = [&](NodeId node) { return std::ranges::count(avoided, node) > 0; };
-  for (Nodes& set : runs) {
-    for (const auto& [id, node] : layout.nodes()) {
-      if (set.size() - std::ranges::count_if(set, is_avoided) >= majority_of(set.size())) break;
-      if (!node.draining || is_avoided(id) || std::ranges::count(set, id) > 0) continue;
-      *std::ranges::find_if(set, is_avoided) = id;
-    }
-  }
-  return runs;
+  return runs_beside_maintenance(layout, count, avoid, Ties::kFarthest);
 }
 
 std::vector<Nodes> implied_runs(const Layout& layout, size_t count, std::span<const NodeId> avoid) {
-  return form_runs(layout, count, avoid, Ties::kFirst);
+  return runs_beside_maintenance(layout, count, avoid, Ties::kFirst);
+}
+
+std::vector<Nodes> spare_runs(const Layout& layout, size_t count, std::span<const NodeId> avoid) {
+  if (!heeds_maintenance(layout)) return form_runs(layout, count, avoid, Ties::kFirst);
+  const std::set<NodeId>& out = layout.in_maintenance();
+  Nodes avoided(avoid.begin(), avoid.end());
+  avoided.insert(avoided.end(), out.begin(), out.end());
+  std::vector<Nodes> runs = form_runs(layout, count, avoided, Ties::kFirst);
+  const Nodes others = form_runs(layout, 1, avoid, Ties::kFirst).front();
+  for (Nodes& set : runs) {
+    std::erase_if(set, [&](NodeId node) { return std::ranges::count(avoided, node) > 0; });
+    set.insert(set.end(), others.begin(), others.end());
+  }
+  return runs;
 }
 
 }  // namespace chunkwise

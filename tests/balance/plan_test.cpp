@@ -278,6 +278,44 @@ TEST(Plan, ATableMadeDuringDrainsHasAMajorityWithoutTheNodesInMaintenance) {
   } while (std::ranges::next_permutation(nodes).found);
 }
 
+TEST(Plan, ATableThatWasPlannedBeforeAMaintenanceHasAMajorityWithoutIt) {
+  for (const bool drains : {false, true}) {
+    World world(6);
+    const CreateTable create{.id = {1},
+                             .name = "t",
+                             .cuts = {key_at(1), key_at(2), key_at(3), key_at(4), key_at(5)},
+                             .holders = choose_runs(world.layout, 6, {})};
+    world.commit(SetMaintenance{{{1}, {2}}, Maintenance{1, 1}});
+    if (drains) world.commit(DrainNode{{6}});
+    world.commit(create);
+    for (const Range* range : world.layout.ranges_in(create.id)) {
+      EXPECT_TRUE(range->holder({1}) == nullptr || range->holder({2}) == nullptr) << drains;
+    }
+  }
+}
+
+TEST(Plan, ARangeThatIsGivenUpGoesToNodesInMaintenanceOnlyForWantOfOthers) {
+  const auto holders_among = [](uint64_t nodes, uint32_t protocol) {
+    World world(0);
+    const CreateTable create{.id = {1}, .name = "t", .holders = {{{1}, {2}, {3}}}};
+    while (world.layout.nodes().size() < nodes) {
+      world.join("", protocol);
+    }
+    world.commit(create);
+    world.commit(SetMaintenance{{{4}, {5}}, Maintenance{1, 1}});
+    const Range lost = world.layout.range_at(create.id, {});
+    world.commit(GiveUpRanges{.table = create.id,
+                              .losses = {{lost.id, lost.version, KeySet(lost.keys)}},
+                              .gone = {{1}, {2}, {3}}});
+    return world.layout.range_at(create.id, {}).nodes();
+  };
+  using Nodes = std::vector<NodeId>;
+  EXPECT_EQ(holders_among(8, kProtocol), (Nodes{{6}, {7}, {8}}));
+  EXPECT_EQ(holders_among(7, kProtocol), (Nodes{{6}, {7}, {4}}));
+  EXPECT_EQ(holders_among(6, kProtocol), (Nodes{{6}, {4}, {5}}));
+  EXPECT_EQ(holders_among(8, 4), (Nodes{{7}, {8}, {4}}));  // As that release did.
+}
+
 TEST(Plan, ACopyThatWasPlacedAsItsNodeWentIntoMaintenanceMovesOn) {
   World world(3);
   const Range range = *world.layout.ranges_in(world.create(0)).front();
