@@ -633,3 +633,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-661: A small node waited for a trim that a larger leader never made](hang-661-small-node-never-trims.md)
 - [hang-662: A waiting change hurried no flush](hang-662-waiting-change-hurried-no-flush.md)
 - [hang-663: A killed load makes its own rerun fail](hang-663-rerun-of-killed-load.md)
+- [hang-681: The log placed ranges on nodes in maintenance](hang-681-the-log-places-ranges-on-nodes-in-maintenance.md)
+- [promise-680: A refused change stayed on the audit record as 202](promise-680-a-refused-change-stays-at-202.md)

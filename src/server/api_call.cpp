@@ -21,8 +21,6 @@ constexpr uint64_t kLikelyPageBytes = kPageBytes + kPageBytes / 4;
 constexpr uint64_t kLikelyRecordBytes = 512 << 10;
 // It is a message, then records, then a response, which JSON makes longer.
 constexpr uint64_t kCopiesOfPage = 4;
-// Of a body, for a change's id. All of a long one would hold the node's thread up.
-constexpr size_t kHashedAtEachEnd = 64 << 10;
 constexpr Duration kLeastTimeToEndAttempt = 250ms;
 constexpr Duration kPromptRead = 1s;
 constexpr uint64_t kPromptBytes = 16 << 20;  // Each of which adds as much time again.

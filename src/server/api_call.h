@@ -13,6 +13,11 @@
 
 namespace chunkwise {
 
+// However short its timeout, a request has this long to arrive.
+inline constexpr Duration kLeastTimeForBody = 1s;
+// Of a body, for a change's id. All of a long one would hold the node's thread up.
+inline constexpr size_t kHashedAtEachEnd = 64 << 10;
+
 struct ApiContext {
   RealEnv& env;
   StoreNode& store;
@@ -43,7 +48,8 @@ struct ApiContext {
   uint64_t cut_bytes_asked_for = 0;  // and the bytes of their keys.
   Semaphore large_presplits{1};
   TagCosts tag_costs{env, store};
-  TaskGroup janitor;  // Cleans up after requests.
+  Semaphore over_their_rate{1};  // See rule_out_copies.
+  TaskGroup janitor;             // Cleans up after requests.
 };
 
 // For the bodies of routes that take them with ApiCall::take_body. Throws kInvalidInput.
@@ -161,7 +167,7 @@ class ApiCall {
   std::function<void()> on_commit;  // Called, if set, once the change is known to have been made.
   bool is_settled = false;          // Its refusal holds for its earlier attempts too.
   bool is_final = false;            // And for all later ones.
-  std::optional<ChangeAttempt> open_attempt;  // To be ended before the answer is kUnavailable.
+  std::optional<ChangeAttempt> open_attempt;  // To be ended before it is refused.
 
  private:
   TableId wanted_table() const;

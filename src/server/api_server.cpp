@@ -3,44 +3,18 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "server/refusals.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr Duration kLingerTimeout = 10s;
-// However short its timeout, a request has this long to arrive.
-constexpr Duration kLeastTimeForBody = 1s;
 constexpr Duration kLongestBody = 1h;
 // A body gets memory for this many times what has arrived, so a length that is only announced
 // keeps nobody waiting.
 constexpr uint64_t kBodyGrowth = 16;
 constexpr size_t kMostAuditedBodyBytes = 2000;
-// Clients wait a little longer than this for the answer to their last attempt.
-constexpr Duration kTimeToEndAttempt = 1500ms;
-
-// As far as its head tells. Clients say when a job began only if it saves.
-bool is_named_change(const ApiRoute& route, const ApiCall& call) {
-  if (call.request.header("chunkwise-attempt").empty()) return false;
-  if (route.handler == routes::run_job) return call.says_when_it_began();
-  constexpr std::array kOthers = {routes::update, routes::begin_backup, routes::cancel_job,
-                                  routes::discard_draft, routes::trust_disks};
-  return route.audit != Audit::kQuiet && std::ranges::count(kOthers, route.handler) == 0;
-}
-
-// kUnavailable says that no copy of the request will make the change either. So the attempt is
-// ended first, which takes the whole request and the commit log.
-Task<Error> rule_out_copies(const ApiRoute& route, ApiCall& call, bool was_read, Error error) {
-  if (error.code() != ErrorCode::kUnavailable || call.is_settled) co_return error;
-  if (was_read ? !call.open_attempt : !is_named_change(route, call)) co_return error;
-  if (call.open_attempt && call.context.joined) {
-    auto made = co_await attempt(call.context.store.client().end_attempt(
-        *call.open_attempt, call.context.env.now() + kTimeToEndAttempt));
-    if (made && !*made) co_return error;
-  }
-  co_return Error(ErrorCode::kOutcomeUnknown,
-                  "{}; a copy of this request may still make the change", error.what());
-}
 
 Task<HttpResponse> throw_when_closed(HttpConnection& connection) {
   co_await connection.closed();
@@ -216,18 +190,19 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
   } catch (const Error& error) {
     failure = error;
   }
+  const bool was_admitted = !call.user.empty();
   if (failure) {
     response = error_response(co_await rule_out_copies(*route, call, was_read, *failure));
-    if (failure->code() == ErrorCode::kDenied && !call.user.empty()) response.status = 403;
+    if (failure->code() == ErrorCode::kDenied && was_admitted) response.status = 403;
   }
   if (call.is_settled) response.headers["chunkwise-settled"] = "true";
   if (call.is_final) response.headers["chunkwise-final"] = "true";
-  if (!call.user.empty()) {
+  if (was_admitted) {
     std::string pythons = context_.jobs.executor().pythons();
     if (!pythons.empty()) response.headers["chunkwise-pythons"] = std::move(pythons);
   }
   context_.metrics.count_request(route->path, response.status, context_.env.now() - started);
-  if (!call.user.empty() && (route->audit != Audit::kQuiet || response.status == 403))
+  if (was_admitted && (route->audit != Audit::kQuiet || response.status == 403))
     record(response.status);
   co_return response;
 }

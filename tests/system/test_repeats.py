@@ -154,7 +154,6 @@ def test_a_change_whose_body_came_too_late_is_in_doubt(api):
     assert code == "OutcomeUnknown" and "did not arrive" in message
 
 
-@pytest.mark.known_issue("promise-330")
 def test_a_copy_of_a_save_that_was_refused_unread_is_refused(api, db, table):
     source = table(COLUMNS, "id")
     user, name = writer_of(db, source), f"saved_from_{source.name}"
@@ -166,3 +165,51 @@ def test_a_copy_of_a_save_that_was_refused_unread_is_refused(api, db, table):
     db.users.grant(f"writer_{source.name}", "read", source.name)
     api.send("POST", path, job, **headers)
     assert code == "OutcomeUnknown" or name not in [each.name for each in db.tables()]
+
+
+@pytest.mark.parametrize("lines", [0, 500_000])
+def test_a_copy_of_a_save_that_was_over_its_user_s_rate_is_refused(start_cluster, lines):
+    cluster = start_cluster(1, user_requests_per_second=1)
+    db = cluster.connect()
+    user = writer_of(db, db.create_table("t", COLUMNS, "id"))
+    calls = itertools.count(1)
+
+    def save(call):
+        job = SAVE | {"source": SAVE["source"] + "\n#" * lines, "save_as": {"table": f"s{call}"}}
+        with closing((api := Api(cluster)).connection):
+            return api.send("POST", "/v1/tables/t/jobs", job, chunkwise_attempt=f"{call}.0", **user)
+
+    def refused_for_the_rate():
+        with closing((api := Api(cluster)).connection):
+            api.send("GET", "/v1/snapshot", **user)
+        return b"LimitExceeded" in save(call := next(calls))[1] and call
+
+    call = wait_until(refused_for_the_rate)
+    reply = wait_until(lambda: b"requests a second" not in (text := save(call)[1]) and text)
+    assert b"refused already" in reply and f"s{call}" not in [each.name for each in db.tables()]
+
+
+@pytest.mark.parametrize("padding", [0, 100_000, 900_000])
+@pytest.mark.parametrize(
+    "route, body",
+    [
+        ("commit?load=1&pages=1", {}),
+        ("delete-prefix", {"prefix": [1]}),
+        ("columns", {"name": "more", "type": "int?"}),
+    ],
+)
+def test_a_copy_of_a_denied_change_is_refused(api, db, table, route, body, padding):
+    source = table(COLUMNS, "id")
+    user, path = writer_of(db, source), f"/v1/tables/{source.name}"
+    api.post(f"{path}/stage?load=1&page=0", [{"id": 1}], **user)
+
+    def send(attempt):
+        api.connection.close()
+        text = json.dumps(body) + " " * padding
+        return api.send("POST", f"{path}/{route}", text, chunkwise_attempt=attempt, **user)
+
+    db.users.grant(f"writer_{source.name}", "read", source.name)
+    assert send("7.0")[0].status == 403
+    db.users.grant(f"writer_{source.name}", "admin", source.name)
+    assert b"refused already" in send("7.0")[1]
+    assert send("7.1")[0].status == 200

@@ -58,7 +58,10 @@ def test_a_save_needs_its_right_when_it_commits(start_cluster):
     assert list(target.scan()) == [{"key": 1}]
 
 
-def test_a_save_needs_its_token_when_it_commits(start_cluster):
+@pytest.mark.parametrize(
+    "to, mode", [("target", "replace"), ("target", "append"), ("new", "append")]
+)
+def test_a_save_needs_its_token_when_it_commits(start_cluster, to, mode):
     cluster = start_cluster(1, workers=1)
     db = cluster.connect()
     _, ann = add_user(cluster, "ann")
@@ -70,13 +73,14 @@ def test_a_save_needs_its_token_when_it_commits(start_cluster):
         wait_until(lambda: own.run(job) and cluster.processes(0), what="a worker")
         cluster.stall(0)
         try:
-            saving = pool.submit(own.save, job, to="target", mode="replace")
+            saving = pool.submit(own.save, job, to=to, mode=mode)
             wait_until(lambda: any(job.state == "running" for job in db.jobs()))
             db.users.revoke_token("ann", "all")
         finally:
             cluster.release(0)
         assert isinstance(saving.exception(), chunkwise.Denied)
     assert list(db.table("target").scan()) == [{"key": 1}]
+    assert sorted(table.name for table in db.tables()) == ["own", "target"]
 
 
 def test_a_late_grant_undoes_no_later_one_on_a_table_that_a_save_has_filled(start_cluster):

@@ -185,6 +185,15 @@ Task<std::optional<Bytes>> HttpConnection::read_body(uint64_t enough) {
   co_return std::move(body);
 }
 
+Task<Bytes> HttpConnection::skim_body(size_t ends) {
+  while (true) {
+    std::optional<Bytes> whole = co_await read_body(2 * ends + 1);
+    Bytes& body = whole ? *whole : incoming_->parser.get().body();
+    if (body.size() > 2 * ends) body.erase(ends, body.size() - 2 * ends);
+    if (whole) co_return std::move(*whole);
+  }
+}
+
 std::optional<Time> HttpConnection::awaited_since() const {
   return sending_since_ ? sending_since_ : reading_since_;
 }

@@ -59,6 +59,8 @@ class HttpConnection {
   uint64_t body_size() const;
   // Reads on until the body is whole, and then gives it, or until it has `enough` bytes.
   Task<std::optional<Bytes>> read_body(uint64_t enough);
+  // Reads all that is left, and gives the body without what lies between its first and last `ends`.
+  Task<Bytes> skim_body(size_t ends);
   // Whether another request may follow this one.
   bool reusable() const;
   // Sends the status and headers ahead of a body whose length is not known yet.
