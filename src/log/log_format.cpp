@@ -86,8 +86,10 @@ bool replay(Write write, FileContents& contents) {
 
 }  // namespace
 
-Bytes encode_write(const Write& write) {
-  return frame(encode(write));
+Bytes encode_write(Write write) {
+  // A snapshot can be a large part of the node's memory, so there are never three copies here.
+  const Bytes payload = encode(std::exchange(write, {}));
+  return frame(payload);
 }
 
 FileContents read_file(std::string_view bytes) {

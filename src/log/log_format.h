@@ -27,7 +27,7 @@ struct FileContents {
   bool damaged = false;  // A frame is bad, and no crash can explain it.
 };
 
-Bytes encode_write(const Write& write);
+Bytes encode_write(Write write);
 // Throws kInvalidInput for a format version that this build cannot read.
 FileContents read_file(std::string_view bytes);
 

@@ -76,9 +76,10 @@ Task<> remove_files(Env& env, bool own_too) {
 
 Task<> store(Env& env, Write write, Mark mark, uint64_t& file_size) {
   if (mark.state.standing != Standing::kSound) co_await stop_at_a_longer_log(env, mark, file_size);
-  Bytes frame = encode_write(write);
-  file_size = (write.snapshot ? 0 : file_size) + frame.size();
-  if (write.snapshot) {
+  const bool replaces = write.snapshot.has_value();
+  Bytes frame = encode_write(std::move(write));
+  file_size = (replaces ? 0 : file_size) + frame.size();
+  if (replaces) {
     co_await env.disk().replace(kName, std::move(frame));
   } else {
     // Operations on one file run in order, so the sync need not wait for a turn of this thread.
