@@ -44,7 +44,7 @@ struct NodeReport {
   bool has_all = false;  // Every range that the view gives it is in `replicas`.
   bool may_leave =
       false;  // It is drained, has no jobs or results that anybody wants, and takes none.
-  bool awaits_trim = false;  // Its part in a purge does.
+  bool awaits_trim = false;  // Its part in a purge does, or a change that it was asked for.
   // On its way to the leader, `replicas` may have only what has changed since version `since`.
   uint64_t version = 0;
   uint64_t since = 0;

@@ -30,10 +30,32 @@ size_t cuts_per_step(std::span<const Key> cuts) {
   return std::clamp<size_t>(kCutBytesAtOnce / longest, 1, kCutsAtOnce);
 }
 
-// The creator of the table that is to change, unless an administrator asks.
-std::string limited_creator(const Layout& layout, const ClientChange& change) {
+// Only what repeats a whole description waits. Taking a right away never does, and nor do an
+// operator's remedies, which the trim itself may be waiting for.
+std::optional<ChangeAccount> account_to_await(const Layout& layout, const ClientChange& change,
+                                              const Command& command) {
+  if (const auto* create = std::get_if<CreateTable>(&command)) {
+    return ChangeAccount::of_maker(create->creator, layout);
+  }
+  if (const auto* tag = std::get_if<AddTag>(&command)) {
+    return ChangeAccount::of_maker(tag->owner, layout);
+  }
+  if (const auto* edit = std::get_if<EditUser>(&command)) {
+    const auto granted = [&](const std::optional<UserInfo>& user) {
+      return user && user->rights.contains(change.table) ? user->rights.at(change.table)
+                                                         : Right::kNone;
+    };
+    if (granted(edit->after) <= granted(edit->before)) return std::nullopt;
+    return ChangeAccount::of_rights(edit->name);
+  }
   const TableInfo* table = layout.table(change.table);
-  return table != nullptr && layout.users().has_quota(change.user) ? table->creator : "";
+  const bool has_quota = layout.users().has_quota(change.user);
+  const bool repeats_table = std::holds_alternative<AddColumn>(command) ||
+                             std::holds_alternative<SetRetention>(command) ||
+                             (has_quota && std::holds_alternative<PurgeTable>(command));
+  if (table == nullptr || !repeats_table) return std::nullopt;
+  // An administrator does not wait for a user's account.
+  return ChangeAccount::of_maker(has_quota ? table->creator : "", layout);
 }
 
 }  // namespace
@@ -73,11 +95,8 @@ ChangeAttempt ClusterClient::new_attempt() const {
 
 Task<ChangeOutcome> ClusterClient::make_change(ClientChange change, std::optional<Command> command,
                                                Time deadline) {
-  if (command && !std::holds_alternative<DropTable>(*command)) {
-    const auto* create = std::get_if<CreateTable>(&*command);
-    std::string creator =
-        create != nullptr ? create->creator : limited_creator(view_.layout(), change);
-    co_await view_.await_room_in_history(std::move(creator), deadline);
+  if (auto account = command ? account_to_await(view_.layout(), change, *command) : std::nullopt) {
+    co_await view_.await_room_in_history(std::move(*account), deadline);
   }
   if (!change.attempt.id) change.attempt = new_attempt();
   MakeChange make{std::move(change),
@@ -127,7 +146,7 @@ CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::stri
 Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,
                                             std::vector<Key> cuts, std::string creator,
                                             DraftId draft) {
-  co_await view_.await_room_in_history(creator, deadline);
+  co_await view_.await_room_in_history(ChangeAccount::of_maker(creator, view_.layout()), deadline);
   CreateTable create = plan_table(std::move(name), std::move(schema), std::move(creator), draft);
   create.cuts = checked_cuts(std::move(cuts));
   create.holders = choose_holders(create.cuts.size() + 1);

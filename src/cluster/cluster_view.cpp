@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "cluster/layout_size.h"
 #include "cluster/spread.h"
 #include "cluster/state.h"
 
@@ -197,35 +196,21 @@ void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizo
     if (change.epoch <= epoch()) continue;
     forget_derived();
     layout_.apply(change);
-    note_untrimmed(change);
+    untrimmed_.add(change, layout_);
     announce(&change);
   }
   finish(horizon);
 }
 
-void ClusterView::note_untrimmed(const LayoutChange& change) {
-  const TableInfo* table = change.ranges.empty() ? nullptr : layout_.table(change.ranges[0].table);
-  if (!change.tables.empty()) table = &change.tables.front();
-  if (table == nullptr || !layout_.users().has_quota(table->creator)) return;
-  untrimmed_.push_back({change.epoch, table->creator, described_bytes(change)});
-  untrimmed_bytes_[table->creator] += untrimmed_.back().bytes;
+bool ClusterView::has_room_in_history(const ChangeAccount& account) const {
+  return untrimmed_.has_room(account, env_.memory().limit());
 }
 
-bool ClusterView::has_room_in_history(const std::string& creator) const {
-  constexpr uint64_t kMemoryPerByte = 32;
-  const auto found = untrimmed_bytes_.find(creator);
-  return found == untrimmed_bytes_.end() || found->second <= env_.memory().limit() / kMemoryPerByte;
-}
-
-Task<> ClusterView::await_room_in_history(std::string creator, Time deadline) {
+Task<> ClusterView::await_room_in_history(ChangeAccount account, Time deadline) {
   constexpr Duration kPause = 100ms;
-  while (!has_room_in_history(creator)) {
-    if (env_.now() + 2 * kPause >= deadline) {
-      throw Error(ErrorCode::kUnavailable,
-                  "the tables that {} has made have had too many large changes in a short time; "
-                  "try again in half a minute",
-                  creator);
-    }
+  while (!has_room_in_history(account)) {
+    awaited_ = account;
+    if (env_.now() + 2 * kPause >= deadline) throw account.refusal();
     co_await env_.sleep(kPause);
   }
 }
@@ -237,6 +222,7 @@ void ClusterView::set_health(Health health) {
   health_time_ = env_.now();
   failing_ = std::move(health.failing);
   slowest_cell_ = health.slowest_cell;
+  to_flush_ = health.to_flush;
   has_health_ = true;
   if (std::tie(health.suspects, health.lost, health.unchecked) ==
       std::tie(suspects_, reported_lost_, unchecked_))
@@ -260,9 +246,8 @@ void ClusterView::finish(const Horizon& horizon) {
   self_ = node != nullptr && node->incarnation == incarnation_ ? node->id : NodeId{};
   if (self_) cell_ = node->cell;
   trim_ = std::max(trim_, horizon.trim);
-  for (; !untrimmed_.empty() && untrimmed_.front().epoch <= trim_; untrimmed_.pop_front()) {
-    untrimmed_bytes_[untrimmed_.front().creator] -= untrimmed_.front().bytes;
-  }
+  untrimmed_.trim(trim_);
+  if (!awaits_trim()) awaited_.reset();
   retention_ = std::max(retention_, horizon.retention);
   horizon_ = horizon;
   epoch_.advance(horizon.epoch);

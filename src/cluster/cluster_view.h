@@ -5,10 +5,10 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
 #include <functional>
 #include <memory>
 
+#include "cluster/change_accounts.h"
 #include "cluster/feed.h"
 #include "cluster/settings.h"
 #include "io/env.h"
@@ -31,8 +31,9 @@ struct Health {
   LostRanges lost;
   // The suspects, and nodes that are back and may lack ranges that `lost` does not yet allow for.
   std::set<NodeId> unchecked;
+  Epoch to_flush;  // See epoch_to_flush.
 
-  CW_FIELDS(suspects, epoch, failing, slowest_cell, lost, unchecked)
+  CW_FIELDS(suspects, epoch, failing, slowest_cell, lost, unchecked, to_flush)
 };
 
 class ClusterView {
@@ -107,10 +108,12 @@ class ClusterView {
   // Those that would if just these nodes were down.
   std::vector<const Range*> ranges_without_majority(const std::set<NodeId>& down) const;
 
-  // The log keeps each change to the layout until it is trimmed. This waits while those to the
-  // tables of a `creator` who has a quota take too much. Throws kUnavailable.
-  Task<> await_room_in_history(std::string creator, Time deadline);
-  bool has_room_in_history(const std::string& creator) const;
+  Epoch to_flush() const { return to_flush_; }
+  // Waits while the account's untrimmed changes take too much. Throws kUnavailable.
+  Task<> await_room_in_history(ChangeAccount account, Time deadline);
+  bool has_room_in_history(const ChangeAccount& account) const;
+  // Whether the last that had to wait still has no room.
+  bool awaits_trim() const { return awaited_ && !has_room_in_history(*awaited_); }
 
   // For those who feed the view. Anything older than what it has is ignored.
   void reset(const LayoutChange& whole, const Horizon& horizon);
@@ -121,7 +124,6 @@ class ClusterView {
   std::vector<Address> suspects_of(const Range& range) const;
   Error no_majority_error(const Range& range) const;
   void forget_derived();
-  void note_untrimmed(const LayoutChange& change);
   void finish(const Horizon& horizon);
   void announce(const LayoutChange* change);
 
@@ -136,19 +138,15 @@ class ClusterView {
   Epoch trim_;
   Epoch retention_;
   Horizon horizon_;
-  struct UntrimmedChange {
-    Epoch epoch;
-    std::string creator;
-    uint64_t bytes = 0;
-  };
-  std::deque<UntrimmedChange> untrimmed_;
-  std::map<std::string, uint64_t> untrimmed_bytes_;  // By creator.
+  ChangeAccounts untrimmed_;
+  std::optional<ChangeAccount> awaited_;
   std::set<NodeId> suspects_;
   std::set<NodeId> unchecked_;
   bool has_health_ = false;
   std::set<NodeId> failing_;
   CellId slowest_cell_;
   LostRanges reported_lost_;
+  Epoch to_flush_;
   Time health_time_;
   mutable std::optional<std::vector<const Range*>> lost_;
   mutable std::optional<std::set<CellId>> dead_cells_;

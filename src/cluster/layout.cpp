@@ -198,6 +198,7 @@ void Layout::apply(const LayoutChange& change) {
     sizes_[table.id].set_columns(table.schema.columns);
     last_purge_ = std::max(last_purge_, table.last_purge.epoch);
   }
+  if (change.loaded) tables_.at(change.loaded).last_load = change.epoch;
   for (const auto& [table, purge] : change.dropped_purges) {
     dropped_purges_[table] = purge;
     last_purge_ = std::max(last_purge_, purge);

@@ -194,10 +194,11 @@ struct LayoutChange {
   std::vector<SnapshotTag> tags;    // New or changed.
   std::vector<std::string> removed_tags;
   DroppedPurges dropped_purges;  // Only in a whole layout.
+  TableId loaded;                // If any, this epoch is its `last_load`.
 
   bool empty() const {
     return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
-           !users.version && tags.empty() && removed_tags.empty();
+           !users.version && tags.empty() && removed_tags.empty() && !loaded;
   }
 
   template <class Archive>
@@ -205,7 +206,7 @@ struct LayoutChange {
     archive(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes, users);
     if (archive.format() > 1) archive(creator);
     if (archive.format() > 2) archive(emptyings, tags, removed_tags);
-    if (archive.format() > 3) archive(dropped_purges);
+    if (archive.format() > 3) archive(dropped_purges, loaded);
   }
 };
 

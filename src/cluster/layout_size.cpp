@@ -11,13 +11,16 @@ constexpr uint64_t kBytesForColumns = kMaxMessageBytes / 16 * 15;
 constexpr uint64_t kTenthsForRanges = 7;
 constexpr uint64_t kTenthsForColumns = 8;
 
+// How heavily a table counts: another's, or that of a user with a quota who asks for more.
+enum class Thirds : uint8_t { kPlain = 3, kOwnForColumns = 4, kOwnForRanges = 6 };
+
 struct Cost {
   uint64_t memory = 0;
   uint64_t encoded = 0;
 
-  void add(Cost more, uint64_t times = 1) {
-    memory += times * more.memory;
-    encoded += times * more.encoded;
+  void add(Cost more, Thirds weight = Thirds::kPlain) {
+    memory += more.memory * static_cast<uint64_t>(weight) / 3;
+    encoded += more.encoded * static_cast<uint64_t>(weight) / 3;
   }
 };
 
@@ -37,8 +40,8 @@ Cost cost_of_ranges(const Layout& layout, TableSize size) {
 }
 
 Cost cost_of_columns(TableSize size) {
-  constexpr uint64_t kBytesPerColumn = 320;
-  constexpr uint64_t kCopiesOfName = 12;
+  constexpr uint64_t kBytesPerColumn = 176;
+  constexpr uint64_t kCopiesOfName = 9;
   constexpr uint64_t kEncodedBesideName = 6;
   return {size.columns * kBytesPerColumn + kCopiesOfName * size.name_bytes,
           size.columns * kEncodedBesideName + size.name_bytes};
@@ -46,17 +49,18 @@ Cost cost_of_columns(TableSize size) {
 
 // What counts against the tables of one creator.
 struct Taken {
-  Taken(const Layout& layout, const std::string& creator, TableId without_ranges_of = {})
-      : own_weight(layout.users().has_quota(creator) ? 2 : 1) {
+  explicit Taken(const Layout& layout, const std::string& creator = "",
+                 Thirds with_quota = Thirds::kPlain, TableId without_ranges_of = {})
+      : own_weight(layout.users().has_quota(creator) ? with_quota : Thirds::kPlain) {
     for (const auto& [id, table] : layout.tables()) {
-      const uint64_t weight = own_weight > 1 && table.creator == creator ? own_weight : 1;
+      const Thirds weight = table.creator == creator ? own_weight : Thirds::kPlain;
       const TableSize size = layout.size_of(id);
       columns.add(cost_of_columns(size), weight);
       if (id != without_ranges_of) ranges.add(cost_of_ranges(layout, size), weight);
     }
   }
 
-  uint64_t own_weight;
+  Thirds own_weight;
   Cost ranges;
   Cost columns;
 };
@@ -64,6 +68,7 @@ struct Taken {
 struct RoomCheck {
   const Layout& layout;
   uint64_t node_memory;
+  uint64_t staged;
 
   // A command that is going to do nothing, or to be refused for another reason, passes.
   void operator()(const auto& /*adds_nothing*/) const {}
@@ -102,11 +107,11 @@ struct RoomCheck {
   void require_columns(const std::string& creator, std::span<const Column> columns) const {
     TableSize added;
     added.set_columns(columns);
-    Taken taken(layout, creator);
+    Taken taken(layout, creator, Thirds::kOwnForColumns);
     taken.columns.add(cost_of_columns(added), taken.own_weight);
     const uint64_t tenth = node_memory / 10;
     const bool fits_memory =
-        std::min(taken.ranges.memory, kTenthsForRanges * tenth) + taken.columns.memory <=
+        std::min(taken.ranges.memory + staged, kTenthsForRanges * tenth) + taken.columns.memory <=
         kTenthsForColumns * tenth;
     const bool fits_message =
         std::min(taken.ranges.encoded, kBytesForSplits) + taken.columns.encoded <= kBytesForColumns;
@@ -116,8 +121,9 @@ struct RoomCheck {
                 "fewer columns with shorter names",
                 fits_message ? fmt::format("node_memory_bytes ({} MiB)", node_memory >> 20)
                              : "the limit on all tables' descriptions",
-                taken.own_weight > 1 ? fmt::format("all tables, of which {} may have half", creator)
-                                     : "all tables");
+                taken.own_weight != Thirds::kPlain
+                    ? fmt::format("all tables, of which {} may have three quarters", creator)
+                    : "all tables");
   }
 };
 
@@ -125,12 +131,14 @@ struct RoomCheck {
 
 uint64_t room_for_ranges(const Layout& layout, uint64_t node_memory, TableId table, TableSize like,
                          TableSize pending) {
-  Taken taken(layout, layout.table(table) != nullptr ? layout.table(table)->creator : "", table);
+  Taken taken(layout, layout.table(table) != nullptr ? layout.table(table)->creator : "",
+              Thirds::kOwnForRanges, table);
   taken.ranges.add(cost_of_ranges(layout, pending));
   like.ranges = std::max<uint64_t>(1, like.ranges);
-  const Cost cost = cost_of_ranges(layout, like);
+  Cost cost;
+  cost.add(cost_of_ranges(layout, like), taken.own_weight);
   const auto room_in = [&](uint64_t limit, uint64_t used, uint64_t cost_of_like) {
-    return (std::max(limit, used) - used) / (taken.own_weight * cost_of_like / like.ranges);
+    return (std::max(limit, used) - used) / (cost_of_like / like.ranges);
   };
   return std::max<uint64_t>(
       1, std::min({room_in(node_memory / 10 * kTenthsForRanges,
@@ -153,7 +161,13 @@ uint64_t described_bytes(const LayoutChange& change) {
   for (const TableInfo& table : change.tables) {
     TableSize size;
     size.set_columns(table.schema.columns);
-    bytes += 64 * size.columns + size.name_bytes;
+    bytes += 64 * size.columns + size.name_bytes + sizeof(Expiry) * table.expiries.size();
+  }
+  for (const UserInfo& user : change.users.users) {
+    bytes += 48 * user.rights.size() + 256 * user.tokens.size();
+  }
+  for (const SnapshotTag& tag : change.tags) {
+    bytes += 256 + (tag.tables ? sizeof(TableId) * tag.tables->size() : 0);
   }
   for (const Range& range : change.ranges) {
     bytes += 128 + 2 * range.keys.begin.bytes.size();
@@ -161,13 +175,19 @@ uint64_t described_bytes(const LayoutChange& change) {
   return bytes + sizeof(RangeId) * change.removed_ranges.size();
 }
 
+uint64_t memory_of_layout(const Layout& layout) {
+  const Taken taken(layout);
+  return taken.ranges.memory + taken.columns.memory;
+}
+
 bool has_room_for_splits(const Layout& layout) {
-  const Taken taken(layout, "");
+  const Taken taken(layout);
   return taken.ranges.encoded + taken.columns.encoded < kBytesForSplits;
 }
 
-void require_room(const Layout& layout, uint64_t node_memory, const Command& command) {
-  std::visit(RoomCheck{layout, node_memory}, command);
+void require_room(const Layout& layout, uint64_t node_memory, uint64_t staged,
+                  const Command& command) {
+  std::visit(RoomCheck{layout, node_memory, staged}, command);
 }
 
 }  // namespace chunkwise

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/layout_size.h"
 
 namespace chunkwise {
 namespace {
@@ -15,14 +16,38 @@ Error abandoned_error() {
           "the load was abandoned or timed out, and wrote nothing; start it again"};
 }
 
-// What the log's leader needs for a page and a part, as measured. Refusals depend on these figures,
-// so to change one takes a new name for WithinRoom.
+// As measured. Refusals depend on these figures, so to change one takes a new name for WithinRoom.
 constexpr uint64_t kMemoryOfPage = 128;
-uint64_t memory_of(const ChunkInfo& part) {
-  return 6 * part.described_bytes();
-}
+constexpr uint64_t kCopiesOfDescription = 6;  // On the log's leader.
+constexpr uint64_t kMemoryOfHeldPart = 1536;
 
 }  // namespace
+
+PagesSize& PagesSize::operator+=(const PagesSize& more) {
+  pages += more.pages;
+  parts += more.parts;
+  described_bytes += more.described_bytes;
+  return *this;
+}
+
+StagingRoom::StagingRoom(const Layout& layout, uint64_t node_memory)
+    : node_memory_(node_memory),
+      bytes_(node_memory / 4 * 3 - std::min(node_memory / 2, memory_of_layout(layout))),
+      held_per_part_(kMemoryOfHeldPart * layout.copies() /
+                     std::max<size_t>(1, layout.nodes().size())) {}
+
+uint64_t StagingRoom::memory_of(const PagesSize& size) const {
+  return size.pages * kMemoryOfPage + size.parts * held_per_part_ +
+         size.described_bytes * kCopiesOfDescription;
+}
+
+Error StagingRoom::refusal(const std::string& user) const {
+  return {ErrorCode::kLimitExceeded,
+          "the loads under way have as many parts as node_memory_bytes ({} MiB) has room "
+          "for{}, and this one has written nothing; send larger pages, sorted by key, or split "
+          "it into several loads",
+          node_memory_ >> 20, user.empty() ? "" : " in one user's share"};
+}
 
 void Load::check_numbers(bool may_have_series) const {
   uint64_t next = 0;
@@ -48,33 +73,44 @@ void Loads::require_place(const std::string& user) const {
               open < kMaxOpenLoads ? own : open, open < kMaxOpenLoads ? " of yours" : "");
 }
 
-void Loads::require_room(const std::string& user, uint64_t bytes, uint64_t node_memory) const {
-  const uint64_t own_weight = user.empty() ? 1 : 2;
-  uint64_t taken = own_weight * bytes;
-  for (const auto& [id, held] : memory_) {
-    taken += held * (loads_.at(id).user == user ? own_weight : 1);
+bool Loads::has_room(const std::string& user, const PagesSize& more, const StagingRoom& room,
+                     const std::set<LoadId>& without) const {
+  PagesSize all = more;
+  PagesSize own = more;
+  for (const auto& [id, size] : sizes_) {
+    if (without.contains(id)) continue;
+    all += size;
+    if (loads_.at(id).user == user) own += size;
   }
-  if (taken <= node_memory / 2) return;
-  throw Error(ErrorCode::kLimitExceeded,
-              "the loads under way have as many parts as node_memory_bytes ({} MiB) has room "
-              "for{}, and this one has written nothing; send larger pages, sorted by key, or split "
-              "it into several loads",
-              node_memory >> 20, user.empty() ? "" : " in one user's share");
+  return room.memory_of(all) + (user.empty() ? 0 : room.memory_of(own) / 3) <= room.bytes();
+}
+
+PagesSize Loads::size_of(LoadId id) const {
+  const auto found = sizes_.find(id);
+  return found == sizes_.end() ? PagesSize() : found->second;
+}
+
+PagesSize Loads::size_of_all() const {
+  PagesSize all;
+  for (const auto& [id, size] : sizes_) {
+    all += size;
+  }
+  return all;
 }
 
 void Loads::count_memory() {
   for (const auto& [id, load] : loads_) {
     for (const auto& [number, parts] : load.pages) {
-      memory_[id] += kMemoryOfPage;
+      ++sizes_[id].pages;
       for (const CommittedChunk& part : parts) {
-        memory_[id] += memory_of(part.info);
+        sizes_[id].add(part.info);
       }
     }
   }
 }
 
 void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota,
-                  std::optional<uint64_t> node_memory) {
+                  const std::optional<StagingRoom>& room) {
   const std::string user = has_quota ? stage.user : "";
   if (!loads_.contains(stage.load)) require_place(user);
   Load& load =
@@ -93,12 +129,12 @@ void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota
   };
   if (late || std::ranges::any_of(stage.parts, is_forgotten))
     throw Error(ErrorCode::kStale, "the page took too long to store");
-  uint64_t bytes = kMemoryOfPage;
+  PagesSize size{.pages = 1};
   for (const ChunkInfo& part : stage.parts) {
-    bytes += memory_of(part);
+    size.add(part);
   }
-  if (node_memory) require_room(load.user, bytes, *node_memory);
-  memory_[stage.load] += bytes;
+  if (room && !has_room(load.user, size, *room)) throw room->refusal(load.user);
+  sizes_[stage.load] += size;
   std::vector<CommittedChunk>& parts = load.pages[stage.page];
   for (const ChunkInfo& part : stage.parts) {
     load.expiry = std::max(load.expiry, part.expiry);
@@ -144,7 +180,7 @@ void Loads::close(LoadId id, Load& load, Epoch epoch) {
   load.origin = {};
   load.touched = epoch;
   load.pages.clear();
-  memory_.erase(id);
+  sizes_.erase(id);
   closed_.add(load.user, id, load.last_needed());
 }
 

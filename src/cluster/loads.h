@@ -34,14 +34,49 @@ struct Load {
   }
 };
 
+struct PagesSize {
+  uint64_t pages = 0;
+  uint64_t parts = 0;
+  uint64_t described_bytes = 0;
+
+  void add(const ChunkInfo& part) { *this += {0, 1, part.described_bytes()}; }
+  PagesSize& operator+=(const PagesSize& more);
+
+  CW_FIELDS(pages, parts, described_bytes)
+};
+
+// What the layout leaves of a node's memory for staged pages.
+class StagingRoom {
+ public:
+  StagingRoom(const Layout& layout, uint64_t node_memory);
+
+  uint64_t bytes() const { return bytes_; }
+  uint64_t memory_of(const PagesSize& size) const;
+  // `user` is empty unless it has a quota.
+  Error refusal(const std::string& user) const;
+
+ private:
+  uint64_t node_memory_;
+  uint64_t bytes_;
+  uint64_t held_per_part_;
+};
+
 class Loads {
  public:
   static constexpr size_t kMostClosed = 20'000;
 
-  // These throw their refusal. A `late` page counts only as a repeat. Staged pages get half of any
-  // `node_memory`, and a user with a quota leaves as much of that free as that user's pages take.
+  // Whether there is room for `more` beside the open loads, apart from those `without`. A user, who
+  // is named only if they have a quota, leaves a third as much free as their pages take.
+  bool has_room(const std::string& user, const PagesSize& more, const StagingRoom& room,
+                const std::set<LoadId>& without = {}) const;
+  PagesSize size_of(LoadId id) const;
+  PagesSize size_of_all() const;
+  // Throws kLimitExceeded if that user can open no further load.
+  void require_place(const std::string& user) const;
+
+  // These throw their refusal. A `late` page counts only as a repeat.
   void stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota,
-             std::optional<uint64_t> node_memory);
+             const std::optional<StagingRoom>& room);
   // Returns the parts in order; none if it had committed already.
   std::vector<ChunkInfo> commit(const CommitLoad& commit, Epoch epoch);
   // Null if it is not known. Throws kInvalidInput if `table` is given, and the load is for another.
@@ -78,13 +113,11 @@ class Loads {
   }
 
  private:
-  void require_place(const std::string& user) const;
-  void require_room(const std::string& user, uint64_t bytes, uint64_t node_memory) const;
   void close(LoadId id, Load& load, Epoch epoch);
 
   std::map<LoadId, Load> loads_;
   RecentIds<LoadId> closed_;
-  std::map<LoadId, uint64_t> memory_;  // Of each open one's pages.
+  std::map<LoadId, PagesSize> sizes_;  // Of each open one's pages.
 };
 
 }  // namespace chunkwise

@@ -1,12 +1,14 @@
 #include "cluster/overseer.h"
 
 #include "base/probe.h"
+#include "cluster/trim_plan.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr int kSamplesEachRetention = 8;
-constexpr int kHasteOfPurge = 60;  // An idle load that it waits for times out so much sooner.
+// An idle load times out so much sooner if a purge, or another load, waits for it.
+constexpr int kHaste = 60;
 constexpr size_t kFewItems = 256;
 // An item is about 100 bytes, so large replies take at most half of a small machine's core.
 constexpr Duration kPausePerItem = 3us;
@@ -48,12 +50,18 @@ Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, Clust
       state_(state),
       client_(client),
       settings_(settings),
+      load_room_(state, settings.load_timeout / kHaste, env.memory()),
       service_(env.rpc()),
       reports_(env.rpc(), Priority::kUrgent) {
   service_.serve<ReadFeed>([this](ReadFeed request) { return on_read_feed(request); });
   service_.serve<ReadLayout>([this](ReadLayout request) { return on_read_layout(request); });
   reports_.serve<ReportCell>([this](ReportCell request) { return on_report(std::move(request)); });
   service_.serve<AskCredit>([this](AskCredit ask) { return on_ask_credit(ask); });
+  service_.serve<AskRoomForPage>([this](const AskRoomForPage& ask) {
+    require_leadership();
+    load_room_.require(ask, epoch_as_of(settings_.load_timeout / kHaste), env_.now());
+    return Empty{};
+  });
   tasks_.spawn(watch_forever());
   tasks_.spawn(clean_up_forever());
 }
@@ -115,7 +123,8 @@ ReportCell::Reply Overseer::on_report(ReportCell request) {
   }
   credit_->settle(suspects_, env_.now());
   reported_.wake_all();
-  return {{suspects_, state_.horizon().epoch, failing_, credit_->slowest_cell(), lost_, unchecked_},
+  return {{suspects_, state_.horizon().epoch, failing_, credit_->slowest_cell(), lost_, unchecked_,
+           to_flush_},
           std::move(versions)};
 }
 
@@ -211,26 +220,30 @@ Task<> Overseer::clean_up_forever() {
   while (true) {
     co_await env_.sleep(settings_.heartbeat_interval);
     if (!follow_leadership()) continue;
+    to_flush_ = epoch_to_flush(state_);
     for (Command& command : clean_up_commands()) {
       co_await attempt(client_.submit(std::move(command), env_.now() + 2s));
     }
   }
 }
 
-std::vector<Command> Overseer::clean_up_commands() const {
+std::vector<Command> Overseer::clean_up_commands() {
   std::vector<Command> commands;
   if (const Epoch floor = epoch_as_of(settings_.snapshot_retention); state_.could_expire(floor)) {
     commands.emplace_back(AdvanceRetention{floor});
   }
   for (const auto& [id, load] : state_.loads().all()) {
     const Duration timeout =
-        settings_.load_timeout / (state_.purges_held_up_by(load).empty() ? 1 : kHasteOfPurge);
+        settings_.load_timeout / (state_.purges_held_up_by(load).empty() ? 1 : kHaste);
     if (load.closed || load.touched > epoch_as_of(timeout)) continue;
     CW_PROBE("cluster.load_timed_out");
     commands.emplace_back(AbandonLoad{id});
   }
+  for (const LoadId id : load_room_.take_displaced()) {
+    commands.emplace_back(AbandonLoad{id});
+  }
   for (const DraftId draft : idle_drafts(state_, epoch_as_of(settings_.load_timeout),
-                                         epoch_as_of(settings_.load_timeout / kHasteOfPurge))) {
+                                         epoch_as_of(settings_.load_timeout / kHaste))) {
     CW_PROBE("cluster.draft_timed_out");
     commands.emplace_back(DiscardDraft{draft});
   }

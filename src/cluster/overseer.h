@@ -6,6 +6,7 @@
 #include "cluster/cluster_client.h"
 #include "cluster/credit_bank.h"
 #include "cluster/heartbeats.h"
+#include "cluster/load_room.h"
 #include "cluster/state.h"
 #include "log/member.h"
 
@@ -43,7 +44,7 @@ class Overseer {
   Task<> watch_forever();
   bool follow_leadership();
   Task<> clean_up_forever();
-  std::vector<Command> clean_up_commands() const;
+  std::vector<Command> clean_up_commands();
   void sample_epoch();
   Epoch epoch_as_of(Duration ago) const;
 
@@ -60,11 +61,13 @@ class Overseer {
   LostRanges lost_;
   std::set<NodeId> unchecked_;
   Witnesses checked_;
+  Epoch to_flush_;
   std::optional<CreditBank> credit_;
   WaitList reported_;
   // It passes only while this node sees the log work, since no lease can be renewed otherwise.
   Duration working_time_{};
   std::deque<Sample> samples_;
+  LoadRoom load_room_;
 
   Semaphore large_replies_{1};
   Time next_large_reply_;

@@ -14,12 +14,13 @@ Task<> ReplicaHost::sync_forever() {
     }
     follow_view();
     const uint64_t limit = settings_.untrimmed_limit(view_.layout().nodes().size());
-    const auto awaits_trim = [&](const auto& table) {
-      return !view_.has_room_in_history(table.second.creator);
+    const Epoch wanted = view_.to_flush();
+    const auto holds_up_trim = [&](const auto& entry) {
+      return entry.second.replica->synced() < std::min(wanted, entry.second.replica->complete());
     };
     const bool pressed = std::exchange(sync_wanted_, false) ||
                          view_.horizon().untrimmed_bytes > limit / 4 ||
-                         std::ranges::any_of(view_.layout().tables(), awaits_trim);
+                         (wanted && std::ranges::any_of(in_use_, holds_up_trim));
     if (!pressed && !disk_failing_ && env_.now() - last_sync < settings_.flush_interval) continue;
     const bool unsynced = std::ranges::any_of(in_use_, [](const auto& entry) {
       return entry.second.replica->synced() < entry.second.replica->complete();

@@ -150,7 +150,8 @@ void ClusterState::run(const WithinRoom& bounded, CommandResult& result) {
   if (const auto* stage = std::get_if<StagePage>(&command)) {
     return run(*stage, result, bounded.node_memory);
   }
-  require_room(layout_, bounded.node_memory, command);
+  const StagingRoom pages(layout_, bounded.node_memory);
+  require_room(layout_, bounded.node_memory, pages.memory_of(writes_.loads.size_of_all()), command);
   std::visit([&](const auto& each) { run(each, result); }, command);
 }
 
@@ -327,7 +328,9 @@ void ClusterState::run(const StagePage& stage, CommandResult& /*result*/,
   }
   const bool late =
       std::ranges::any_of(stage.parts, [&](const ChunkInfo& part) { return is_too_late(part); });
-  writes_.loads.stage(stage, epoch(), late, layout_.users().has_quota(stage.user), node_memory);
+  std::optional<StagingRoom> room;
+  if (node_memory) room.emplace(layout_, *node_memory);
+  writes_.loads.stage(stage, epoch(), late, layout_.users().has_quota(stage.user), room);
 }
 
 void ClusterState::run(const CommitLoad& commit, CommandResult& result) {
@@ -471,6 +474,7 @@ void ClusterState::note_write(TableId table, bool is_load) {
   writes_.last_write = writes_.last_writes[table] = epoch();
   const TableInfo& known = *layout_.table(table);
   if (known.first_write && !is_load) return;
+  if (known.first_write && shares_by_user_) return change_layout({.loaded = table});
   TableInfo info = known;
   if (!info.first_write) info.first_write = epoch();
   if (is_load) info.last_load = epoch();

@@ -12,7 +12,9 @@ constexpr size_t kChangesWorthTrimming = 64;
 constexpr size_t kFewRanges = 3;  // One in this many.
 // Saving the state takes several copies of what it says of each chunk.
 constexpr uint64_t kMemoryPerDescribedByte = 64;
-// However much memory the leader has, a node of 128 MiB makes changes wait past this.
+// Twice the room of one account; see change_accounts.h.
+constexpr uint64_t kMemoryPerChangedByte = 16;
+// However much memory the leader has, the smallest nodes may make changes or pages wait past this.
 constexpr uint64_t kLargeChangeBytes = 4 << 20;
 
 struct Planner {
@@ -91,7 +93,7 @@ struct Planner {
     });
   }
 
-  bool is_awaited_by_purge() const {
+  bool is_awaited() const {
     // A node's old intake files also have chunks from after the purge.
     const auto awaits_trim = [&](const NodeInfo& node) {
       const NodeReport* report = census.report(node);
@@ -106,9 +108,7 @@ struct Planner {
     return bytes > settings.untrimmed_limit(layout.nodes().size()) / 4 * 3;
   }
 
-  // Beyond this a user's changes wait for the trim; see ClusterView::await_room_in_history.
-  bool has_large_changes(Epoch through) const {
-    const uint64_t most = std::min(memory / kMemoryPerDescribedByte, kLargeChangeBytes);
+  bool changes_pass(uint64_t most, Epoch through) const {
     uint64_t bytes = 0;
     return std::ranges::any_of(state.changes(), [&](const LayoutChange& change) {
       return change.epoch <= through && (bytes += described_bytes(change)) > most;
@@ -129,7 +129,7 @@ struct Planner {
       const Expiries& all = table.expiries;
       return all.size() >= kMany && all[all.size() - kMany].epoch > horizon.trim;
     };
-    return is_near_limit(bytes) || has_large_changes(horizon.epoch) ||
+    return is_near_limit(bytes) || changes_pass(memory / kMemoryPerChangedByte, horizon.epoch) ||
            described > memory / kMemoryPerDescribedByte ||
            std::ranges::any_of(layout.tables() | std::views::values, has_many_expiries);
   }
@@ -138,8 +138,7 @@ struct Planner {
     const auto is_away = [&](NodeId node) {
       return census.silence(node, now) > settings.suspect_after() && layout.count_on(node) > 0;
     };
-    return is_awaited_by_purge() ||
-           is_near_limit(std::max(horizon.untrimmed_bytes, horizon.parked_bytes)) ||
+    return is_awaited() || is_near_limit(std::max(horizon.untrimmed_bytes, horizon.parked_bytes)) ||
            (std::ranges::any_of(layout.nodes() | std::views::keys, is_away) && keeps_too_much());
   }
 
@@ -188,7 +187,7 @@ struct Planner {
            (live != state.chunks().end() && live->epoch <= trim.through) ||
            (changes.size() > kChangesWorthTrimming &&
             changes[kChangesWorthTrimming].epoch <= trim.through) ||
-           has_large_changes(trim.through);
+           changes_pass(kLargeChangeBytes, trim.through);
   }
 
   std::optional<Trim> plan() const {
@@ -225,6 +224,23 @@ std::vector<const Range*> parked_before_purge(const Layout& layout) {
 std::optional<Trim> plan_trim(const ClusterState& state, const Census& census,
                               const ClusterSettings& settings, uint64_t memory, Time now) {
   return Planner{state, census, settings, memory, now}.plan();
+}
+
+Epoch epoch_to_flush(const ClusterState& state) {
+  const auto start_of_excess = [](const auto& history, const auto& bytes_of) {
+    uint64_t bytes = 0;
+    for (const auto& each : history | std::views::reverse) {
+      bytes += bytes_of(each);
+      if (bytes > kLargeChangeBytes) return each.epoch;
+    }
+    return Epoch{};
+  };
+  const auto bytes_of_part = [](const CommittedChunk& chunk) {
+    return chunk.info.kind == ChunkKind::kLoadPart ? chunk.info.described_bytes() : 0;
+  };
+  const Epoch epoch = std::max(start_of_excess(state.changes(), described_bytes),
+                               start_of_excess(state.chunks(), bytes_of_part));
+  return epoch > state.horizon().trim ? epoch : Epoch{};
 }
 
 }  // namespace chunkwise

@@ -20,4 +20,8 @@ std::vector<const Range*> parked_before_purge(const Layout& layout);
 std::optional<Trim> plan_trim(const ClusterState& state, const Census& census,
                               const ClusterSettings& settings, uint64_t memory, Time now);
 
+// Changes and pages wait for a trim once the history has too many of them. If it nears that, this
+// is the epoch through which all nodes should flush at once.
+Epoch epoch_to_flush(const ClusterState& state);
+
 }  // namespace chunkwise

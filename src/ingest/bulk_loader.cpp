@@ -14,6 +14,9 @@ namespace {
 
 constexpr size_t kPartsInFlight = 8;
 constexpr Duration kLeastTimeToAsk = 500ms;
+constexpr Duration kPauseForRoom = 250ms;
+// The parts of a page that the log refuses stay for a while, so a larger one asks first.
+constexpr uint64_t kFewDescribedBytes = 32 << 10;
 // A load is one epoch, and an epoch travels in one message.
 constexpr uint64_t kMaxDescribedBytes = kMaxMessageBytes / 2;
 
@@ -26,7 +29,7 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
       .user = user, .table = table_id, .right = Right::kWrite, .token = std::move(token)};
   const TableInfo table = co_await client_.find_table(table_id, deadline);
   const uint64_t bytes = records.byte_size();
-  const Semaphore::Permit room = co_await intake_.admit(bytes, deadline);
+  std::optional<Semaphore::Permit> admitted = co_await intake_.admit(bytes, deadline);
   const std::vector<Page> sorted = co_await offload_if_large(
       env_, bytes,
       [schema = table.schema, records = std::move(records), kind]() mutable {
@@ -43,10 +46,19 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
         return batches;
       },
       Haste::kJob);
-  for (const Page& batch : sorted) {
-    co_await shares.require(table.id, *batch, user);
-  }
-  while (true) {
+  for (std::optional<Error> refusal; true;) {
+    Result<> room = co_await attempt(require_room(
+        {load, table.id, page, user, env_.memory().limit()}, table, sorted, shares, refusal));
+    if (!room && room.error().code() == ErrorCode::kOverloaded) {
+      if (env_.now() + 2 * kPauseForRoom >= deadline) {
+        throw Error(ErrorCode::kUnavailable, "{}", room.error().what());
+      }
+      admitted.reset();  // Others' writes go on meanwhile.
+      co_await env_.sleep(kPauseForRoom);
+      continue;
+    }
+    room.take();
+    if (!admitted) admitted = co_await intake_.admit(bytes, deadline);
     StagePage command{
         .load = load, .table = table.id, .page = page, .user = user, .origin = origin};
     for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
@@ -66,16 +78,40 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
     if (code == ErrorCode::kStale && env_.now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "{}", staged.error().what());
     }
+    if (code == ErrorCode::kLimitExceeded && env_.now() < deadline) {
+      refusal = staged.error();
+      continue;
+    }
     if (code != ErrorCode::kStale) staged.take();
     co_await client_.refresh(deadline);
   }
 }
 
-Task<std::vector<StoredChunk>> BulkLoader::store_page(TableInfo table, std::vector<Page> batches,
-                                                      Time deadline) {
+Task<> BulkLoader::require_room(AskRoomForPage ask, const TableInfo& table,
+                                std::span<const Page> batches, DiskShares& shares,
+                                std::optional<Error> refusal) {
+  ask.size = {.pages = 1};
+  for (Cut& cut : cut_at_ranges(table, batches)) {
+    ask.size.add({.bounds = {{table.id, std::move(cut.bounds)}}});
+  }
+  if (refusal || ask.size.described_bytes > kFewDescribedBytes) {
+    Result<Empty> answer =
+        co_await attempt(members_.call(ask, refusal ? 10 * kLeastTimeToAsk : kLeastTimeToAsk));
+    if (answer || !is_silence(answer.error())) {
+      answer.take();
+    } else if (refusal) {
+      throw Error(ErrorCode::kOverloaded, "{}", refusal->what());
+    }
+  }
+  for (const Page& batch : batches) {
+    co_await shares.require(table.id, *batch, ask.user, /*is_page=*/true);
+  }
+}
+
+std::vector<BulkLoader::Cut> BulkLoader::cut_at_ranges(const TableInfo& table,
+                                                       std::span<const Page> batches) const {
   if (view_.layout().table(table.id) == nullptr) throw table_dropped_error();
-  Semaphore slots(kPartsInFlight);
-  std::vector<Task<StoredChunk>> parts;
+  std::vector<Cut> cuts;
   // A part has the columns that its page leaves out.
   const size_t most = most_records(table.schema);
   for (const Page& page : batches) {
@@ -85,9 +121,20 @@ Task<std::vector<StoredChunk>> BulkLoader::store_page(TableInfo table, std::vect
       KeyInterval keys{first};
       if (row + most < page->size()) keys.end = Key{Bytes(page->key(row + most))};
       keys = keys.intersect(range.keys);
-      parts.push_back(store_part(table, page, range, keys, slots, deadline));
       row = keys.end ? page->lower_bound(*keys.end) : page->size();
+      cuts.push_back(
+          {page, &range, std::move(keys), {first, Key{Bytes(page->key(row - 1))}.successor()}});
     }
+  }
+  return cuts;
+}
+
+Task<std::vector<StoredChunk>> BulkLoader::store_page(TableInfo table, std::vector<Page> batches,
+                                                      Time deadline) {
+  Semaphore slots(kPartsInFlight);
+  std::vector<Task<StoredChunk>> parts;
+  for (Cut& cut : cut_at_ranges(table, batches)) {
+    parts.push_back(store_part(table, cut.page, *cut.range, std::move(cut.keys), slots, deadline));
   }
   co_return co_await when_all(std::move(parts));
 }

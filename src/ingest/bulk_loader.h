@@ -4,6 +4,8 @@
 // has moved, fetches it like any other chunk. For the node's thread only.
 #pragma once
 
+#include "cluster/load_room.h"
+#include "cluster/member_link.h"
 #include "ingest/disk_share.h"
 #include "ingest/intake.h"
 #include "storage/replica_store.h"
@@ -12,11 +14,13 @@ namespace chunkwise {
 
 class BulkLoader {
  public:
-  BulkLoader(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, Intake& intake,
-             PeerHealth& health, ReplicaCheck& replicas, const StorageSettings& settings)
+  BulkLoader(Env& env, ClusterView& view, LogClient& log, MemberLink& members,
+             ClusterClient& client, Intake& intake, PeerHealth& health, ReplicaCheck& replicas,
+             const StorageSettings& settings)
       : env_(env),
         view_(view),
         log_(log),
+        members_(members),
         client_(client),
         intake_(intake),
         health_(health),
@@ -33,6 +37,18 @@ class BulkLoader {
  private:
   using Page = std::shared_ptr<const WriteBatch>;
 
+  struct Cut {
+    Page page;
+    const Range* range;  // Until the layout changes.
+    KeyInterval keys;
+    KeyInterval bounds;  // Of its records.
+  };
+
+  std::vector<Cut> cut_at_ranges(const TableInfo& table, std::span<const Page> batches) const;
+  // Asks the holders, and the log's leader if the page has many parts or got a `refusal`. Throws
+  // kLimitExceeded, or kOverloaded if the page should wait.
+  Task<> require_room(AskRoomForPage ask, const TableInfo& table, std::span<const Page> batches,
+                      DiskShares& shares, std::optional<Error> refusal);
   // Waits until every staged part is as safe as a plain write, and gives the holders that say so.
   // Throws kUnavailable.
   Task<Witnesses> secure(LoadId load, Time deadline);
@@ -47,6 +63,7 @@ class BulkLoader {
   Env& env_;
   ClusterView& view_;
   LogClient& log_;
+  MemberLink& members_;
   ClusterClient& client_;
   Intake& intake_;
   PeerHealth& health_;

@@ -28,6 +28,11 @@ class ChunkHolder {
   Vouched vouched();
   // Null if it is not here.
   SegmentPtr load_part(ChunkId id) const;
+  // Whether the log is known to have staged it.
+  bool is_in_log(ChunkId part) const {
+    const auto found = parts_.find(part);
+    return found != parts_.end() && found->second.seen_in_log;
+  }
   // Makes sure of a synced copy here. Throws kUnavailable if no holder can supply one.
   Task<> obtain(CommittedChunk chunk);
   // What it had by `time` counts as an orphan if it has not committed, however young.

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "cluster/state.h"
+
 namespace chunkwise {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kAllowedTime = 10s;
 // A holder that hangs must not hold up writes that the others can take.
 constexpr Duration kPatience = 300ms;
 
-// No more than the log counts for it (cluster/loads.cpp), so open loads meet the log's limit first.
+// About half of what it takes once the log has it too (cluster/loads.cpp).
 uint64_t memory_of(const Segment& part) {
   return 1000 + (part.blocks().empty() ? 0 : 6 * part.blocks().front().first_key.bytes.size());
 }
@@ -23,20 +25,28 @@ struct DiskShares::CheckShare {
 
   std::string creator;
   bool only_deletes = false;
+  bool is_page = false;
 
-  CW_FIELDS(creator, only_deletes)
+  CW_FIELDS(creator, only_deletes, is_page)
 };
 
-DiskShares::DiskShares(Env& env, const ClusterView& view, const PeerHealth& health,
-                       const ReplicaStore& store)
-    : env_(env), view_(view), health_(health), store_(store), service_(env.rpc()) {
+DiskShares::DiskShares(Env& env, const ClusterView& view, LogClient& log, const PeerHealth& health,
+                       const ReplicaStore& store, const ChunkHolder& holder)
+    : env_(env),
+      view_(view),
+      log_(log),
+      health_(health),
+      store_(store),
+      holder_(holder),
+      service_(env.rpc()) {
   service_.serve<CheckShare>([this](CheckShare check) -> Task<Empty> {
-    co_await check_own_disk(std::move(check.creator), check.only_deletes);
+    co_await check_own_disk(std::move(check));
     co_return Empty{};
   });
 }
 
-Task<> DiskShares::require(TableId table, const WriteBatch& batch, std::string writer) {
+Task<> DiskShares::require(TableId table, const WriteBatch& batch, std::string writer,
+                           bool is_page) {
   const Layout& layout = view_.layout();
   const TableInfo* info = layout.table(table);
   if (info == nullptr || !layout.users().has_quota(writer) ||
@@ -45,7 +55,8 @@ Task<> DiskShares::require(TableId table, const WriteBatch& batch, std::string w
   }
   const auto rows = std::views::iota(size_t{0}, batch.size());
   const CheckShare check{
-      info->creator, std::ranges::all_of(rows, [&](size_t row) { return batch.is_delete(row); })};
+      info->creator, std::ranges::all_of(rows, [&](size_t row) { return batch.is_delete(row); }),
+      is_page};
   std::map<NodeId, uint64_t> rows_for;
   for (size_t row = 0; row < batch.size();) {
     const Range& range = layout.range_at(table, Key{Bytes(batch.key(row))});
@@ -55,7 +66,7 @@ Task<> DiskShares::require(TableId table, const WriteBatch& batch, std::string w
     }
     row = end;
   }
-  co_await check_own_disk(check.creator, check.only_deletes);
+  co_await check_own_disk(check);
   if (env_.now() - tidied_ > kAllowedTime) {
     tidied_ = env_.now();
     std::erase_if(allowances_, [&](const auto& entry) { return entry.second.until < tidied_; });
@@ -70,44 +81,70 @@ Task<> DiskShares::require(TableId table, const WriteBatch& batch, std::string w
 
 Task<> DiskShares::check_holder(NodeId node, uint64_t bytes, CheckShare check) {
   if (view_.layout().node(node) == nullptr || health_.state(node) >= PeerState::kSilent) co_return;
-  const std::tuple key(node, check.creator, check.only_deletes);
+  const std::tuple key(node, check.creator, check.only_deletes, check.is_page);
   if (Allowance& left = allowances_[key]; bytes < left.bytes && env_.now() < left.until) {
     left.bytes -= bytes;
     co_return;
   }
+  const bool is_page = check.is_page;
   Result<Empty> answer =
       co_await attempt(env_.rpc().call(view_.address_of(node), std::move(check), kPatience));
-  if (!answer && answer.error().code() == ErrorCode::kLimitExceeded) {
+  if (!answer && (answer.error().code() == ErrorCode::kLimitExceeded ||
+                  (is_page && answer.error().code() == ErrorCode::kOverloaded))) {
     allowances_.erase(key);
     answer.take();
   }
   allowances_[key] = {kAllowedBytes, env_.now() + kAllowedTime};
 }
 
-Task<> DiskShares::check_own_disk(std::string creator, bool only_deletes) {
-  const auto is_theirs = [&](TableId id) {
-    const TableInfo* other = view_.layout().table(id);
-    return other != nullptr && other->creator == creator;
-  };
+bool DiskShares::has_made(const std::string& creator, TableId table) const {
+  const TableInfo* info = view_.layout().table(table);
+  return info != nullptr && info->creator == creator;
+}
+
+// The log counts only open loads. The parts of a page that was refused or repeated also stay for a
+// while, and so do those that have committed.
+Task<> DiskShares::check_own_memory(std::string creator) {
+  const uint64_t quarter = env_.memory().limit() / 4;
+  uint64_t logged = 0;
+  uint64_t stray = 0;
+  std::map<ChunkId, uint64_t> doubtful;
+  for (const auto& [id, part] : store_.staged()) {
+    if (!has_made(creator, part->label().table)) continue;
+    if (holder_.is_in_log(ChunkId{id})) {
+      logged += memory_of(*part);
+    } else {
+      stray += doubtful[ChunkId{id}] = memory_of(*part);
+    }
+  }
+  if (stray > quarter) {
+    const auto ids = std::views::keys(doubtful);
+    const LogReply reply = co_await log_.query(
+        encode(Question(AskNeededParts{{ids.begin(), ids.end()}})), env_.now() + kAllowedTime);
+    for (const ChunkId id : decode<AskNeededParts::Answer>(reply.bytes)) {
+      stray -= doubtful.at(id);
+      logged += doubtful.at(id);
+    }
+  }
+  if (stray <= quarter && stray + 2 * logged <= 3 * quarter) co_return;
+  throw Error(stray > quarter ? ErrorCode::kLimitExceeded : ErrorCode::kOverloaded,
+              "recent loads into the tables that {} has made have as many parts on {} as "
+              "node_memory_bytes has room for; try again in a few minutes, with larger pages",
+              creator, env_.address());
+}
+
+Task<> DiskShares::check_own_disk(CheckShare check) {
+  const auto& [creator, only_deletes, is_page] = check;
+  if (is_page) co_await check_own_memory(creator);
   uint64_t taken = 0;
   uint64_t largest = 0;
   for (const ReplicaPtr& replica : store_.replicas()) {
-    if (!is_theirs(replica->label().table)) continue;
+    if (!has_made(creator, replica->label().table)) continue;
     taken += replica->bytes();
     largest = std::max(largest, replica->bytes());
   }
-  uint64_t memory = 0;
   for (const auto& [id, part] : store_.staged()) {
-    if (!is_theirs(part->label().table)) continue;
-    taken += part->image()->size();
-    memory += memory_of(*part);
-  }
-  // The parts of a page that was refused or repeated stay for a while, and the log counts none.
-  if (memory > env_.memory().limit() / 4) {
-    throw Error(ErrorCode::kLimitExceeded,
-                "recent loads into the tables that {} has made have as many parts on {} as "
-                "node_memory_bytes has room for; try again in a few minutes, with larger pages",
-                creator, env_.address());
+    if (has_made(creator, part->label().table)) taken += part->image()->size();
   }
   // A disk that hangs must not hold up writes that other nodes can store.
   auto space = co_await within(100ms, attempt(env_.disk().space()));

@@ -4,21 +4,22 @@
 #pragma once
 
 #include "cluster/peer_health.h"
-#include "storage/replica_store.h"
+#include "ingest/chunk_holder.h"
 
 namespace chunkwise {
 
 class DiskShares {
  public:
-  DiskShares(Env& env, const ClusterView& view, const PeerHealth& health,
-             const ReplicaStore& store);
+  DiskShares(Env& env, const ClusterView& view, LogClient& log, const PeerHealth& health,
+             const ReplicaStore& store, const ChunkHolder& holder);
 
   // Throws kLimitExceeded if such a user made `table`, and their tables take more of one of those
   // disks than is free or leave no room for merges. If that is under a third of what is used, only
   // this node's disk counts, with kUnavailable. An administrator may always write, and deletes go
-  // on for longer, though they too take room at first. Their staged parts also get no more than a
-  // quarter of a node's memory.
-  Task<> require(TableId table, const WriteBatch& batch, std::string writer);
+  // on for longer, though they too take room at first.
+  // For a load's page, their parts must also leave room in those nodes' memory. It gets kOverloaded
+  // if a trim, or the end of another load, would make some.
+  Task<> require(TableId table, const WriteBatch& batch, std::string writer, bool is_page = false);
 
  private:
   struct CheckShare;
@@ -28,14 +29,18 @@ class DiskShares {
     Time until;
   };
 
-  Task<> check_own_disk(std::string creator, bool only_deletes);
+  Task<> check_own_disk(CheckShare check);
+  Task<> check_own_memory(std::string creator);
+  bool has_made(const std::string& creator, TableId table) const;
   Task<> check_holder(NodeId node, uint64_t bytes, CheckShare check);
 
   Env& env_;
   const ClusterView& view_;
+  LogClient& log_;
   const PeerHealth& health_;
   const ReplicaStore& store_;
-  std::map<std::tuple<NodeId, std::string, bool>, Allowance> allowances_;
+  const ChunkHolder& holder_;
+  std::map<std::tuple<NodeId, std::string, bool, bool>, Allowance> allowances_;
   Time tidied_;
   Service service_;
 };

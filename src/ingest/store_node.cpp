@@ -42,7 +42,8 @@ struct StoreNode::Parts {
                        report.disk_failing = disk.failing();
                        report.chunks = holder.vouched();
                        report.may_leave = node.view.is_drained() && !node.has_jobs();
-                       report.awaits_trim = node.joined && purger.awaits_trim();
+                       report.awaits_trim =
+                           node.view.awaits_trim() || (node.joined && purger.awaits_trim());
                        co_return report;
                      }),
           relay(node.env, node.view, node.fetcher, node.offers, heartbeats, node.settings.ingest),
@@ -56,7 +57,7 @@ struct StoreNode::Parts {
                   node.settings.cluster),
           purger(node.env,
                  {node.view, node.log, node.member, *node.store, host, *node.files, holder}),
-          shares(node.env, node.view, node.health, *node.store),
+          shares(node.env, node.view, node.log, node.health, *node.store, holder),
           state(node.state) {
       state.on_stray_chunk([this](Epoch expiry) { holder.note_if_late(expiry); });
     }
@@ -120,7 +121,7 @@ struct StoreNode::Parts {
   ReplicaCheck replicas{env, view, health, settings.cluster};
   Intake intake{
       env, {view, log, client, members, health, replicas}, settings.cluster, settings.ingest};
-  BulkLoader loader{env, view, log, client, intake, health, replicas, settings.storage};
+  BulkLoader loader{env, view, log, members, client, intake, health, replicas, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
   std::function<bool()> has_jobs = [] { return false; };

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "cluster/state.h"
+#include "cluster/trim_plan.h"
 
 namespace chunkwise {
 namespace {
@@ -86,12 +87,12 @@ TEST_F(Room, ColumnsCountWhetherATableIsMadeWithThemOrGivenThem) {
                          .creator = user};
     });
   };
-  EXPECT_EQ(tables_of("bob"), 7U);
+  EXPECT_EQ(tables_of("bob"), 15U);
   EXPECT_LT(fill([&](uint64_t number) { return AddColumn{kBobs, long_column(number)}; }), 500U);
   restart();
   EXPECT_EQ(tables_of("bob"), 0U);
   EXPECT_EQ(tables_of("ann"), 3U);
-  EXPECT_EQ(tables_of(""), 4U);
+  EXPECT_EQ(tables_of(""), 2U);
 }
 
 TEST_F(Room, TheLogRefusesCutsThatTheirSendersThoughtWouldFit) {
@@ -113,7 +114,7 @@ TEST_F(Room, TheLogRefusesCutsThatTheirSendersThoughtWouldFit) {
   EXPECT_FALSE(run(WithinRoom{16 << 20, encode_command(create)}).refusal);
 }
 
-TEST_F(Room, AUsersOpenLoadsShareHalfOfTheRoomForPages) {
+TEST_F(Room, AUsersOpenLoadsShareThreeQuartersOfTheRoomForPages) {
   const auto pages_of = [&](const std::string& user, LoadId load) {
     return fill([&](uint64_t page) {
       const ChunkInfo part{.id = {now().value},
@@ -123,14 +124,31 @@ TEST_F(Room, AUsersOpenLoadsShareHalfOfTheRoomForPages) {
     });
   };
   const uint64_t share = pages_of("bob", LoadId{1});
-  EXPECT_EQ(share, 85U);
+  EXPECT_EQ(share, 186U);
   restart();
   EXPECT_EQ(pages_of("bob", LoadId{1}), share);  // Repeats.
   EXPECT_EQ(pages_of("bob", LoadId{2}), 0U);
-  EXPECT_EQ(pages_of("ann", LoadId{3}), 43U);
+  EXPECT_EQ(pages_of("ann", LoadId{3}), 47U);
   run(AbandonLoad{LoadId{3}});
   EXPECT_FALSE(run(FinishLoad{{LoadId{1}, share}}).refusal);
   EXPECT_EQ(pages_of("bob", LoadId{2}), share);
+}
+
+TEST_F(Room, LoadsIntoAWideTableAndAFewLargeChangesMakeNoTrimUrgent) {
+  for (uint64_t number = 0; number < 300; ++number) {
+    run(AddColumn{kBobs, long_column(number)});
+  }
+  for (LoadId load{1}; load.value <= 1000; load = load.next()) {
+    const ChunkInfo part{.id = {load.value}, .expiry = kLastEpoch, .bounds = {{kBobs, {}}}};
+    run(StagePage{load, kBobs, 0, {part}, {{}}});
+    ASSERT_FALSE(run(FinishLoad{{load, 1}}).refusal);
+  }
+  restart();
+  EXPECT_EQ(state.layout().table(kBobs)->last_load, now());
+  Census census;
+  census.follow(state.layout(), Time());
+  EXPECT_FALSE(is_trim_urgent(state, census, {}, 256 << 20, Time() + 1min));
+  EXPECT_TRUE(is_trim_urgent(state, census, {}, 64 << 20, Time() + 1min));
 }
 
 TEST_F(Shares, RefusalsPushOutOnlyTheirUsersOutcomes) {

@@ -31,3 +31,13 @@ def test_what_the_log_says_of_small_writes_counts(start_cluster):
     for _ in range(900):
         table.write([{"k": "x" * 4000}])
     wait_until(is_replaced)
+
+
+def test_a_change_that_waits_for_the_trim_counts(start_cluster):
+    cluster = start_cluster(3, replace_after="3s", **SMALL | {"node_memory_bytes": "256M"})
+    _, is_replaced = stop_one(cluster, {"k": "int"})
+    columns = {"k": "int"} | {f"c{n}".ljust(128, "x"): "int?" for n in range(900)}
+    wide = cluster.connect().create_table("wide", columns, "k")
+    for number in range(60):
+        wide.add_column(f"late{number}", "int?")
+    assert is_replaced()

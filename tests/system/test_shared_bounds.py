@@ -6,7 +6,6 @@ import os
 import re
 import select
 import shutil
-import time
 
 import pytest
 from ledgers import FIXED_RANGES, probe
@@ -14,6 +13,7 @@ from local_cluster import wait_until
 from test_audit_bounds import ENDLESS, new_user
 from test_full_disks import on_small_disks
 from test_http import Api
+from test_node_memory import staying_within_budget
 
 import chunkwise
 
@@ -36,14 +36,27 @@ def test_a_users_wide_tables_leave_room_for_others(start_cluster):
     cluster = start_cluster(1, node_memory_bytes="256M")
     ann, bob = new_user(cluster, "ann"), new_user(cluster, "bob")
     columns = {"id": "int"} | {f"c{n}".ljust(128, "x"): "int?" for n in range(1000)}
-    with pytest.raises(chunkwise.LimitExceeded, match="node_memory_bytes .* more columns .* bob"):
-        for number in range(80):
+    refusal = pytest.raises(
+        chunkwise.LimitExceeded, match="node_memory_bytes .* more columns .* bob"
+    )
+    with staying_within_budget(cluster, 256), refusal:
+        for number in range(160):
             bob.create_table(f"t{number}", columns, "id")
     bob.create_table("t0", columns, "id", exist_ok=True).write([{"id": 1}])
     ann.create_table("anns", columns, "id")
     for number in 1, 2:
         bob.drop_table(f"t{number}")
     bob.create_table("again", columns, "id")
+
+
+@pytest.mark.bursts
+def test_a_small_node_takes_the_ordinary_tables_that_fit_it(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M")
+    ann = new_user(cluster, "ann")
+    columns = {"id": "int"} | {f"feature_{n}": "float" for n in range(1000)}
+    with staying_within_budget(cluster, 256):
+        for number in range(500):
+            ann.create_table(f"t{number}", columns, "id")
 
 
 @pytest.mark.bursts
@@ -67,7 +80,6 @@ def test_a_users_staged_pages_stop_short_of_the_nodes_memory(start_cluster, repe
 
 
 @pytest.mark.bursts
-@pytest.mark.known_issue("hang-663", race=True)
 def test_an_idle_load_gives_its_room_to_its_rerun(start_cluster):
     cluster = start_cluster(
         1, node_memory_bytes="256M", load_timeout="2min", snapshot_retention="8s", **FIXED_RANGES
@@ -81,11 +93,11 @@ def test_an_idle_load_gives_its_room_to_its_rerun(start_cluster):
         return api.send("POST", f"/v1/tables/own/stage?load={load}&page={number}", page, **as_bob)
 
     assert any(b"in one user's share" in stage(1, number)[1] for number in range(40))
-    time.sleep(4)  # Idle for twice as long as a purge would allow.
     response, text = stage(2, 0)
     assert response.status == 200, text
 
 
+WIDE = {"k": "int"} | {f"c{n}".ljust(128, "x"): "int?" for n in range(1000)}
 LONG_KEYS = [[f"{number:03}".ljust(4000, "x")] for number in range(100)]
 
 
@@ -93,7 +105,6 @@ def large_change_of_bob(cluster, kind, timeout, node=0):
     api = Api(cluster, node)
     as_bob = {"authorization": f"Bearer {cluster.connect().users.add('bob')}"}
     api.post("/v1/tables", {"name": "own", "columns": {"k": "str"}, "key": ["k"]}, **as_bob)
-    columns = {"k": "int"} | {f"c{n}".ljust(128, "x"): "int?" for n in range(1000)}
 
     def change():
         if kind == "presplit":
@@ -101,7 +112,7 @@ def large_change_of_bob(cluster, kind, timeout, node=0):
                 "POST", f"/v1/tables/own/presplit?ranges=100&timeout={timeout}", LONG_KEYS, **as_bob
             )
         api.send("DELETE", "/v1/tables/wide", **as_bob)
-        table = {"name": "wide", "columns": columns, "key": ["k"]}
+        table = {"name": "wide", "columns": WIDE, "key": ["k"]}
         return api.send("POST", f"/v1/tables?timeout={timeout}", table, **as_bob)
 
     return change
@@ -142,6 +153,53 @@ def test_a_waiting_change_hurries_the_flush(start_cluster):
     for _ in range(24):
         response, text = change()
         assert response.status == 200, text
+
+
+@pytest.mark.bursts
+def test_large_nodes_flush_for_changes_that_wait_on_a_small_one(start_cluster):
+    cluster = start_cluster(3, node_memory_bytes="2G", flush_interval="1h", **FIXED_RANGES)
+    cluster.connect().create_table("ours", {"id": "int"}, "id").write([{"id": 1}])
+    cluster.size, cluster.settings["node_memory_bytes"] = 4, "256M"
+    cluster.up()
+    change = large_change_of_bob(cluster, "presplit", timeout=30, node=3)
+    for _ in range(24):
+        response, text = change()
+        assert response.status == 200, text
+
+
+@pytest.mark.bursts
+def test_the_changes_of_a_user_with_no_table_left_hurry_the_flush(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M", flush_interval="1h", **FIXED_RANGES)
+    cluster.connect().create_table("ours", {"id": "int"}, "id").write([{"id": 1}])
+    bob = new_user(cluster, "bob")
+    for _ in range(60):
+        bob.create_table("wide", WIDE, "k")
+        bob.drop_table("wide")
+
+
+@pytest.mark.bursts
+def test_an_administrators_large_changes_wait_too_but_not_a_remedy(start_cluster):
+    cluster = start_cluster(
+        3,
+        node_memory_bytes="256M",
+        rehome_after="1h",
+        replace_after="1h",
+        flush_interval="1h",
+        **FIXED_RANGES,
+    )
+    db, api = cluster.connect(), Api(cluster)
+    db.create_table("ours", {"id": "int"}, "id").write([{"id": 1}])
+    db.create_table("cut", {"k": "str"}, "k")
+
+    def change():
+        return api.send("POST", "/v1/tables/cut/presplit?ranges=100&timeout=3", LONG_KEYS)
+
+    cluster.kill(2)  # No trim passes what it has synced.
+    assert any(b"too many large changes" in change()[1] for _ in range(40))
+    new_user(cluster, "ann").create_table("anns", WIDE, "k")
+    db.drop_table("anns")
+    cluster.up()
+    wait_until(lambda: change()[0].status == 200)
 
 
 def endless_job_of_bob(cluster):

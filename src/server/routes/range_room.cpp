@@ -22,13 +22,13 @@ std::vector<Key> spaced_evenly(std::span<const Key> cuts, uint64_t ranges) {
 Task<Semaphore::Permit> take_turn(const ApiCall& call, TableId table, uint64_t bytes) {
   ClusterView& view = call.context.store.view();
   const TableInfo* info = view.layout().table(table);
-  const std::string creator = info != nullptr ? info->creator : "";
+  const auto account = ChangeAccount::of_maker(info != nullptr ? info->creator : "", view.layout());
   while (true) {
-    co_await view.await_room_in_history(creator, call.deadline());
+    co_await view.await_room_in_history(account, call.deadline());
     if (bytes <= kSmallPresplitBytes) co_return Semaphore::Permit();
     auto turn = co_await until(call.deadline(), call.context.large_presplits.acquire());
     if (!turn) throw Error(ErrorCode::kUnavailable, "the node is busy with other presplits");
-    if (view.has_room_in_history(creator)) co_return std::move(*turn);
+    if (view.has_room_in_history(account)) co_return std::move(*turn);
   }
 }
 

@@ -1,0 +1,100 @@
+"""Staged parts stay within a small node's memory, and ordinary loads still get their room."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from ledgers import FIXED_RANGES, probe
+from test_http import Api
+
+pytestmark = pytest.mark.bursts
+
+PAGE = [{"k": f"{number:03}".ljust(4000, "x")} for number in range(100)]
+OVER_HALF = 21  # Pages. Anybody has room for so many, and nobody for twice as many.
+
+
+class Loader:
+    def __init__(self, cluster, user):
+        token = cluster.connect().users.add(user) if user else cluster.token
+        self.cluster, self.headers = cluster, {"authorization": f"Bearer {token}"}
+
+    def send(self, target, body=None):
+        response, text = Api(self.cluster).send("POST", f"/v1/tables{target}", body, **self.headers)
+        return "ok" if response.status == 200 else text.decode()
+
+    def create(self, table):
+        assert self.send("", {"name": table, "columns": {"k": "str"}, "key": ["k"]}) == "ok"
+        assert self.send(f"/{table}/presplit?ranges=100", [[row["k"]] for row in PAGE]) == "ok"
+        return self
+
+    def stage(self, table, load, pages, timeout=60):
+        """The first refusal, if there is one."""
+        targets = (f"/{table}/stage?load={load}&page={page}&timeout={timeout}" for page in pages)
+        answers = (self.send(target, PAGE) for target in targets)
+        return next((answer for answer in answers if answer != "ok"), None)
+
+    def commit(self, table, load, pages=OVER_HALF):
+        return self.send(f"/{table}/commit?load={load}&pages={pages}")
+
+
+def small_node(start_cluster, **settings):
+    return start_cluster(1, node_memory_bytes="256M", **FIXED_RANGES, **settings)
+
+
+# A load is idle after a second or two.
+HASTY = {"load_timeout": "2min", "snapshot_retention": "2s"}
+
+
+@pytest.mark.parametrize("user, table", [("bob", "other"), (None, "own")])
+def test_the_whole_rerun_of_a_killed_load_commits(start_cluster, user, table):
+    loader = Loader(small_node(start_cluster, **HASTY), user).create("own").create("other")
+    assert loader.stage("own", 1, range(OVER_HALF)) is None
+    assert loader.send("/own/stage?load=3&page=0", PAGE[:1]) == "ok"
+    assert loader.stage(table, 2, range(OVER_HALF)) is None
+    assert loader.commit(table, 2) == "ok"
+    assert "abandoned" in loader.commit("own", 1)
+    assert loader.commit("own", 3, pages=1) == "ok"  # It was as idle, but not in the way.
+
+
+def test_a_stranger_ends_nobodys_idle_load(start_cluster):
+    cluster = small_node(start_cluster, **HASTY)
+    ann, bob = Loader(cluster, "ann").create("anns"), Loader(cluster, "bob").create("bobs")
+    assert ann.stage("anns", 1, range(OVER_HALF)) is None
+    for load in 1, 2:
+        assert "in one user's share" in bob.stage("bobs", load, range(OVER_HALF))
+    assert probe(cluster, "cluster.idle_load_displaced") > 0
+    assert ann.commit("anns", 1) == "ok"
+
+
+def test_a_page_waits_for_a_live_load_and_holds_up_no_write(start_cluster):
+    cluster = small_node(start_cluster, load_timeout="60h", flush_interval="1h")
+    bob = Loader(cluster, "bob").create("own")
+    assert bob.stage("own", 1, range(OVER_HALF)) is None
+    refusals = ((page, bob.stage("own", 2, [page], timeout=6)) for page in range(OVER_HALF))
+    waiting, refusal = next(each for each in refusals if each[1])
+    assert "Unavailable" in refusal
+    with ThreadPoolExecutor() as pool:
+        second = pool.submit(bob.stage, "own", 2, range(waiting, OVER_HALF))
+        assert bob.send("/own/write", PAGE[:1]) == "ok"
+        assert bob.commit("own", 1) == "ok"
+        assert second.result() is None
+    assert bob.commit("own", 2) == "ok"
+
+
+@pytest.mark.parametrize("user", ["bob", None])
+def test_loads_in_a_row_wait_for_the_trim(start_cluster, user):
+    cluster = small_node(start_cluster, flush_interval="1h")
+    loader = Loader(cluster, user).create("own")
+    assert loader.stage("own", 1, range(OVER_HALF)) is None
+    staged = cluster.status()["epoch"]
+    assert loader.commit("own", 1) == "ok"
+    assert loader.stage("own", 2, range(OVER_HALF)) is None
+    assert loader.commit("own", 2) == "ok"
+    assert cluster.status()["trim_epoch"] > staged
+
+
+def test_stray_parts_stop_no_plain_write_or_delete(start_cluster):
+    bob = Loader(small_node(start_cluster), "bob").create("own")
+    assert "recent loads into" in bob.stage("own", 1, itertools.repeat(0, 40))
+    assert bob.send("/own/write", PAGE[:1]) == "ok"
+    assert bob.send("/own/delete", [[PAGE[0]["k"]]]) == "ok"
