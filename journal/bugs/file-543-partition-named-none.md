@@ -8,6 +8,6 @@
 
 **Fix.** Beside the writer's own name for None, they are text. Otherwise the load asks for `types=`. Files of old DuckDB say who wrote them, and need neither.
 
-**Test.** `tests/system/test_partitions.py`. Its case that expected `NULL` to become None unasked now expects the question, and both answers to it.
+**Test.** `tests/system/test_partitions.py`. Its case that expected `NULL` to become None unasked now expects the question, and both answers to it. Three cases fail with the fix undone.
 
 **Cost.** Such folders need `types=` once, for a new table.

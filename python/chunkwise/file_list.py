@@ -5,11 +5,14 @@ The program lists text files, for both clients. This is its src/cli/load/file_li
 which is read without the program. tests/system/test_file_lists.py runs both on the same trees."""
 
 import fnmatch
+import functools
+import glob
 import os
 import re
 import stat
+import string
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +23,22 @@ _MARKER = re.compile(r"_SUCCESS|_(common_)?metadata|\..*\.crc|\.DS_Store|.*_\$fo
 # Each says which of the files around it are still a part of their table.
 _LOGS = "_delta_log", "_spark_metadata", ".hoodie"
 _OF_JOB = re.compile(r"_temporary|_(started|committed)_\d+|\.(spark|hive)-staging.*")
+_MEMBER = re.compile(r"\[:(\w+):\]|(\\.|[^\\])(?:-(\\.|[^]\\]))?", re.DOTALL)
+_ESCAPE_OR_SET = re.compile(r"\\(.)|\[([!^]?+)(\]?+(?:\[:\w+:\]|\\.|[^]\\])*+)\]|\[", re.DOTALL)
+_CLASSES: dict[str, Callable[[str], bool]] = {
+    "alnum": str.isalnum,
+    "alpha": str.isalpha,
+    "blank": " \t".__contains__,
+    "cntrl": lambda letter: not letter.isprintable(),
+    "digit": string.digits.__contains__,
+    "graph": lambda letter: letter.isprintable() and letter != " ",
+    "lower": str.islower,
+    "print": str.isprintable,
+    "punct": lambda letter: letter.isprintable() and letter != " " and not letter.isalnum(),
+    "space": str.isspace,
+    "upper": str.isupper,
+    "xdigit": string.hexdigits.__contains__,
+}
 
 Identity = tuple[int, int]
 
@@ -46,8 +65,16 @@ def _files_of(named: str, is_alone: bool) -> Iterator[Listed]:
     while pattern and _is_there(root / pattern[0]):
         root /= pattern.pop(0)
     source = _without_steps_up(root)
-    is_pattern = any(sign in named for sign in "*?[")
+    is_pattern = any(sign in named for sign in "*?[\\")
     found = list(_matches(source, pattern)) if is_pattern or (named and not pattern) else []
+    if "\\" in named:
+        as_letters = _matches(source, [part.replace("\\", "\\\\") for part in pattern])
+        found = found or as_letters
+        if as_letters and as_letters != found:
+            raise InvalidInput(
+                f"{named} matches some files if a backslash is an escape, and others if it is part "
+                "of a name; give the list of the files to load"
+            )
     if not found:
         raise InvalidInput(f"cannot read {named}: there is no such file")
     if _is_folder(source):
@@ -92,10 +119,31 @@ def _identity_of(path: Path) -> Identity:
     return status.st_dev, status.st_ino
 
 
+def _is_member(letter: str, members: str) -> bool:
+    return any(
+        kind in _CLASSES and _CLASSES[kind](letter)
+        if kind
+        else low[-1] <= letter <= (high or low)[-1]
+        for kind, low, high in _MEMBER.findall(members)
+    )
+
+
+def _for_fnmatch(name: str, match: re.Match[str]) -> str:
+    """It knows neither escapes nor [[:digit:]], so a set becomes those of the name's letters that
+    it has, with any ] first, and with a /, which no name has, before any !."""
+    escaped, negation, members = match.groups()
+    if members is None:
+        return glob.escape(escaped or "[")
+    letters = {letter for letter in name if _is_member(letter, members) != bool(negation)}
+    rest = "".join(sorted(letters - {"]", "-"}))
+    return f"[{']' * (']' in letters)}/{rest}{'-' * ('-' in letters)}]"
+
+
 def _fits(name: str, part: str) -> bool:
-    if name.startswith(".") and not part.startswith("."):
+    if name.startswith(".") and not part.startswith((".", "\\.")):
         return False
-    return fnmatch.fnmatchcase(name, part.replace("[^", "[!"))
+    plain = _ESCAPE_OR_SET.sub(functools.partial(_for_fnmatch, name), part)
+    return fnmatch.fnmatchcase(name, plain)
 
 
 def _matches(path: Path, pattern: Sequence[str], above: tuple[Identity, ...] = ()) -> list[Path]:

@@ -33,6 +33,16 @@ _RECORDED = {
     "interval": ("timedelta", "duration"),
     "str": ("unicode", "str", "large_string", "date"),
 }
+_NUMBER = r"-?((0|[1-9]\d*)(\.\d+)?(e[-+]?\d+)?|nan|inf|infinity)"
+# How writers spell these types. Any text may be of the others.
+_SPELLINGS = {
+    "bool": "true|false",
+    "int": r"0|-?[1-9]\d*",
+    "float": _NUMBER,
+    "decimal": _NUMBER,
+    "timestamp": r"\d{4}-\d\d-\d\d[ T]\d\d:\d\d.*",
+    "interval": r"-?\d+( days? .*)?",
+}
 
 
 class Partition(NamedTuple):
@@ -71,11 +81,19 @@ def _recorded_kind(column: Any) -> str | None:
     return next((kind for kind, names in _RECORDED.items() if str(name).startswith(names)), None)
 
 
+def _can_be(kind: str, value: Partition) -> bool:
+    """Arrow keeps what pandas recorded of a column that has since been replaced."""
+    if kind not in _SPELLINGS or is_missing(value, kind):
+        return True
+    return bool(re.fullmatch(_SPELLINGS[kind], value.text or "", re.ASCII | re.IGNORECASE))
+
+
 def kinds_of(values: Collection[Partition]) -> set[str | None]:
     """The types that the files record, or else the one under which each value prints as it is
     written. None is for the user to settle."""
-    if recorded := {each.kind for each in values if each.kind}:
-        return {None if kind == "interval" else kind for kind in recorded}
+    recorded = {each.kind for each in values if each.kind}
+    if possible := {kind for kind in recorded if all(_can_be(kind, each) for each in values)}:
+        return {None if kind == "interval" else kind for kind in possible}
     # Where the writer has no known name for None, such a word may be that, or a value.
     texts = {each.text for each in values if each.text is not None}
     if not texts.isdisjoint(_MARKERS):

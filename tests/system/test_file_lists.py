@@ -63,6 +63,28 @@ def test_two_stars_are_any_number_of_folders(listed):
         assert listed(pattern) == files
 
 
+@pytest.mark.parametrize(
+    "pattern, file",
+    [
+        (r"in\[1\]/*.js", "in[1]/a.js"),
+        (r"in[\[]1]/?.js", "in[1]/a.js"),
+        (r"my\ f*.js", "my file.js"),
+        (r"my\ file.js", "my file.js"),
+        (r"zip\*.js", r"zip\b.js"),
+        (r"z*\\b.js", r"zip\b.js"),
+        ("in[[:digit:]]/*.js", "in1/a.js"),
+    ],
+)
+def test_escapes_and_classes_in_a_pattern(listed, pattern, file):
+    plant("in[1]/a.js", "in1/a.js", "my file.js", r"zip\b.js")
+    assert listed(pattern) == [file]
+
+
+def test_a_backslash_with_two_readings_stops_the_load(listed):
+    plant("ab1.js", r"a\b2.js")
+    assert "if a backslash is an escape" in listed(r"a\b*.js")
+
+
 def test_a_folder_that_exists_is_no_pattern(listed):
     plant("in[1]/a.js", "in1/a.js")
     assert listed("in[1]/*.js") == ["in[1]/a.js"]

@@ -73,6 +73,26 @@ def test_without_a_recorded_type_each_value_keeps_its_meaning(db, folders, texts
     assert repr(values(made)) == repr(list(enumerate(column)))
 
 
+@pytest.mark.parametrize(
+    "recorded, column",
+    [
+        ([datetime(2026, 1, 1), datetime(2026, 2, 1)], ["2026-01", "2026-02"]),
+        ([datetime(2026, 1, 1), datetime(2026, 2, 1)], ["2026-01-01", "2026-02-01"]),
+        ([datetime(2025, 1, 1), datetime(2026, 1, 1)], [2025, 2026]),
+        ([1, 2], ["north", "south"]),
+        ([7, 12], ["007", "012"]),
+        ([True, False], [1, 0]),
+        ([0.5, 9.5], ["low", "high"]),
+    ],
+    ids=str,
+)
+def test_a_recorded_type_that_the_names_belie_is_passed_over(db, tmp_path, recorded, column):
+    rows = pyarrow.Table.from_pandas(pandas.DataFrame({"id": [0, 1], "v": recorded}))
+    stale = rows.set_column(1, "v", [column]).replace_schema_metadata(rows.schema.metadata)
+    parquet.write_to_dataset(stale, tmp_path, ["v"])
+    assert repr(values(db.load(next(_names), tmp_path, "id"))) == repr(list(enumerate(column)))
+
+
 def test_a_later_version_replaces_no_earlier_one(db, folders, tmp_path):
     made = db.load(next(_names), folders("1.1 1.9"), ["v", "id"])
     made.load(put(tmp_path / "v=1.10", id=[0]))

@@ -1,5 +1,6 @@
 #include "cli/load/file_list.h"
 
+#include <absl/strings/str_replace.h>
 #include <fnmatch.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -170,9 +171,22 @@ Paths matches_of(const fs::path& path) {
   for (; part != path.end() && is_there(root / *part); ++part) {
     root /= *part;
   }
+  std::vector<std::string> pattern(part, path.end());
   Paths found;
-  if (path.native().find_first_of("*?[") != std::string::npos) {
-    add_matches(root, std::vector<std::string>(part, path.end()), found);
+  if (path.native().find_first_of("*?[\\") != std::string::npos) add_matches(root, pattern, found);
+  if (path.native().find('\\') != std::string::npos) {
+    for (std::string& each : pattern) {
+      each = absl::StrReplaceAll(each, {{"\\", "\\\\"}});
+    }
+    Paths as_letters;
+    add_matches(root, pattern, as_letters);
+    if (found.empty()) found = as_letters;
+    if (!as_letters.empty() && as_letters != found) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "{} matches some files if a backslash is an escape, and others if it is part of "
+                  "a name; give the list of the files to load",
+                  path.string());
+    }
   }
   if (found.empty()) {
     throw Error(ErrorCode::kInvalidInput, "{}: it is not a file that can be read", path.string());
