@@ -298,7 +298,6 @@ def test_a_failed_backup_is_removed_from_the_volume_that_it_filled(start_cluster
     assert [record["id"] for record in db.table("t").scan()] == [-1]
 
 
-@pytest.mark.known_issue("hang-649")
 def test_another_host_clears_a_volume_that_the_first_backup_filled(start_cluster, tmp_path):
     prefix, cluster, place = as_another_host(), start_cluster(1), tmp_path / "backups"
     table = cluster.connect().create_table("t", {"id": "int", "s": "bytes"}, "id")

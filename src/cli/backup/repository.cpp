@@ -5,6 +5,8 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/checksum.h"
 #include "cli/backup/workers.h"
 #include "io/posix.h"
@@ -16,11 +18,12 @@ constexpr int kFormat = 2;
 // It shows that the place has a finished backup, and tells earlier releases the format. It is a
 // spare copy of the catalog.
 constexpr const char* kMarkFile = "backup.json";
+constexpr const char* kPermitPrefix = "catalog.json.permit-";
 constexpr Duration kHeartbeat = 2s;
 constexpr int kSilentHeartbeats = 4;
 constexpr int kMostSwaps = 20;
 constexpr size_t kRemovers = 16;
-constexpr size_t kMostWriterBytes = 128;  // What naming a writer adds to the catalog.
+constexpr size_t kMostWriterBytes = 160;  // What naming a writer adds to the catalog.
 
 std::string first_variable(std::initializer_list<const char*> names) {
   for (const char* name : names) {
@@ -30,10 +33,13 @@ std::string first_variable(std::initializer_list<const char*> names) {
   return "";
 }
 
+// Machines may share a name.
 std::string this_host() {
   utsname system{};
   uname(&system);
-  return fmt::format("{} ", system.nodename);
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return fmt::format("{} {} ", system.nodename, boot);
 }
 
 // Free bytes do not tell of a quota, or of a limit on the number of files, so it tries as well.
@@ -161,12 +167,14 @@ std::vector<CatalogEntry> BackupCatalog::entries() const {
 }
 
 Repository::~Repository() {
-  if (!heartbeat_.joinable()) return;
-  heartbeat_ = {};
-  capture([&] {
-    change_as_writer([](BackupCatalog& catalog) { catalog.writer.clear(); });
-    if (turns_.has_claimed()) turns_.remove_earlier_files();
-  });
+  if (heartbeat_.joinable()) {
+    heartbeat_ = {};
+    capture([&] {
+      change_as_writer([](BackupCatalog& catalog) { catalog.writer.clear(); });
+      if (turns_.has_claimed()) turns_.remove_earlier_files();
+    });
+  }
+  if (!permit_.empty()) capture([&] { store_->remove(permit_); });
 }
 
 std::optional<BackupCatalog> Repository::read_catalog() const {
@@ -213,46 +221,59 @@ void Repository::require_empty() const {
   }
 }
 
-Descriptor Repository::lock_folder() const {
+void Repository::lock_folder() {
+  if (folder_lock_) return;
   Descriptor lock = posix::open(place_.url, O_RDONLY | O_DIRECTORY);
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) throw busy_error();
-  return lock;
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
+    folder_lock_ = std::move(lock);
+  } else if (errno == EWOULDBLOCK) {
+    throw busy_error();
+  }
 }
 
 // One on this machine would have the folder's lock.
 bool Repository::may_be_at_work(const std::string& writer) const {
-  return !writer.empty() && !(place_.is_folder() && writer.starts_with(this_host()));
+  return !writer.empty() && !(folder_lock_ && writer.starts_with(this_host()));
 }
 
-void Repository::wait_out_writer(const BackupCatalog& seen) const {
-  if (!may_be_at_work(seen.writer)) return;
+void Repository::wait_out_writer(const BackupCatalog& seen) {
+  if (!may_be_at_work(seen.writer) || silent_revision_ == seen.revision) return;
   for (int beat = 0; beat < kSilentHeartbeats; ++beat) {
     std::this_thread::sleep_for(kHeartbeat);
     if (read_catalog().value_or(seen).revision != seen.revision) return;
   }
+  silent_revision_ = seen.revision;
 }
 
 uint64_t Repository::make_room(
-    const std::function<std::set<uint64_t>(const BackupCatalog&)>& going) const {
+    const std::function<std::set<uint64_t>(const BackupCatalog&)>& going) {
   const auto is_full = [&] { return lacks_room_for_catalog(place_); };
   if (!place_.is_folder() || !is_full()) return 0;
-  const Descriptor lock = lock_folder();
+  lock_folder();
+  const BackupCatalog seen = read_catalog().value();
+  wait_out_writer(seen);
+  if (read_catalog().value().revision != seen.revision) throw busy_error();
   ObjectStore::Entries leftovers = store_->list("");
+  for (const auto& [permit, file] : store_->list(kPermitPrefix)) {
+    store_->remove(permit);
+  }
+  store_->call_off_puts(kCatalogFile);
   const BackupCatalog catalog = read_catalog().value();
   const Result<> all_read = capture([&] {
     for (const CatalogEntry& entry : catalog.entries()) {
       keep_files_of(entry, read(entry), leftovers);
     }
   });
-  uint64_t bytes = all_read && !may_be_at_work(catalog.writer) ? remove_files(leftovers) : 0;
+  // A writer of 0.4 needs no permit, so its files stay until the catalog has stopped it.
+  const bool is_stopped =
+      catalog.writer.empty() || catalog.writer.find(kPermitPrefix) != std::string::npos;
+  uint64_t bytes = all_read && is_stopped ? remove_files(leftovers) : 0;
   if (!is_full()) return bytes;
   const std::set<uint64_t> numbers = going(catalog);
-  // Another machine's command may only be paused. Its files stay until the catalog has stopped it.
   const bool has_leftovers = all_read && std::ranges::any_of(leftovers, [](const auto& file) {
                                return is_backup_file(file.first);
                              });
-  if (!numbers.empty() || (has_leftovers && may_be_at_work(catalog.writer)))
-    store_->remove(kMarkFile);
+  if (!numbers.empty() || (has_leftovers && !is_stopped)) store_->remove(kMarkFile);
   for (const CatalogEntry& entry : catalog.entries()) {
     if (!numbers.contains(entry.number) || !is_full()) continue;
     bytes += remove_files(store_->list(entry.listing.name));
@@ -260,15 +281,22 @@ uint64_t Repository::make_room(
   return bytes;
 }
 
-BackupCatalog Repository::begin_writing() {
+BackupCatalog Repository::begin_writing(Work work) {
+  ObjectStore::Entries old_permits;
   if (place_.is_folder()) {
     posix::make_folder(place_.url);
-    folder_lock_ = lock_folder();
+    lock_folder();
+    old_permits = store_->list(kPermitPrefix);
   }
   const BackupCatalog seen = read_catalog().value_or(BackupCatalog{});
   if (seen.revision == 0) require_empty();
   wait_out_writer(seen);
-  writer_ = this_host() + checksum_text(secure_random_number());
+  const std::string permit = kPermitPrefix + checksum_text(secure_random_number());
+  writer_ = this_host() + permit;
+  if (place_.is_folder() && work == Work::kBackup) {
+    posix::open(place_.path_of(permit), O_WRONLY | O_CREAT);
+    permit_ = permit;
+  }
   const auto require_free = [&](const BackupCatalog& catalog) {
     const bool is_free = catalog.writer.empty() || catalog.revision == seen.revision;
     if (!is_free && catalog.writer != writer_) throw busy_error();
@@ -283,6 +311,9 @@ BackupCatalog Repository::begin_writing() {
     if (!turns_.has_claimed()) require_free(catalog);
     catalog.writer = writer_;
   });
+  for (const auto& [old, file] : old_permits) {
+    store_->remove(old);
+  }
   heartbeat_ = std::jthread([this](const std::stop_token& stop) {
     std::mutex own;
     std::unique_lock lock(own);
@@ -296,6 +327,9 @@ BackupCatalog Repository::begin_writing() {
 
 BackupCatalog Repository::swap_catalog(const Change& change) {
   const std::lock_guard turn(changing_);
+  const auto require_permit = [&] {
+    if (!permit_.empty() && !store_->get(permit_)) throw taken_over_error();
+  };
   for (int swaps = 0; swaps < kMostSwaps; ++swaps) {
     const std::optional<ObjectStore::Object> found = store_->get(kCatalogFile);
     BackupCatalog catalog = found ? decode_catalog(found->bytes, place_) : BackupCatalog{};
@@ -308,7 +342,8 @@ BackupCatalog Repository::swap_catalog(const Change& change) {
       if (!turns_.record(encode_catalog(catalog))) throw taken_over_error();
     }
     const auto version = found ? std::optional(found->version) : std::nullopt;
-    if (store_->put_if(kCatalogFile, encode_catalog(catalog), version)) return catalog;
+    if (store_->put_if(kCatalogFile, encode_catalog(catalog), version, require_permit))
+      return catalog;
   }
   throw Error(ErrorCode::kUnavailable, "{} refuses every conditional write", place_.url);
 }

@@ -5,8 +5,10 @@
 // names itself there as the writer, and each later change of its is refused if another has done so
 // since. A writer uses only files that the catalog led to, or that are new. It removes only files
 // that it had listed before a change of its own, and that the catalog did not lead to after it. So
-// a command that wakes from a pause can do no harm, and the clock decides only who waits. The one
-// exception is `make_room`.
+// a command that wakes from a pause can do no harm, and the clock decides only who waits.
+//
+// A full volume has no room for such a change. So a backup in a folder also has a permit, an empty
+// file without which its changes are refused, and `make_room` stops it by removing that.
 #pragma once
 
 #include <condition_variable>
@@ -52,6 +54,8 @@ struct BackupCatalog {
 // For one thread, but for `store`.
 class Repository {
  public:
+  enum class Work : uint8_t { kBackup, kRemoval };
+
   explicit Repository(BackupPlace place) : place_(std::move(place)) {}
   Repository(const Repository&) = delete;
   ~Repository();
@@ -66,11 +70,11 @@ class Repository {
 
   // Becomes the writer, and returns the catalog. Throws kInvalidInput if another is at work, or the
   // place holds something else.
-  BackupCatalog begin_writing();
+  BackupCatalog begin_writing(Work work);
   // On a full volume not even the catalog can be changed. This then removes files that no other
   // backup can ever need: leftovers, the catalog's copy, and the listings of those that are going.
   // It returns the leftovers' and listings' bytes.
-  uint64_t make_room(const std::function<std::set<uint64_t>(const BackupCatalog&)>& going) const;
+  uint64_t make_room(const std::function<std::set<uint64_t>(const BackupCatalog&)>& going);
   const std::string& writer() const { return writer_; }
 
   // These are for the writer, and throw kInvalidInput if another has taken over.
@@ -85,9 +89,9 @@ class Repository {
   // The newer of `catalog` and the turns' copy.
   std::optional<BackupCatalog> or_newer_copy(std::optional<BackupCatalog> catalog) const;
   void require_empty() const;
-  Descriptor lock_folder() const;
+  void lock_folder();
   bool may_be_at_work(const std::string& writer) const;
-  void wait_out_writer(const BackupCatalog& seen) const;
+  void wait_out_writer(const BackupCatalog& seen);
   // `change` may be applied again to its own result.
   BackupCatalog swap_catalog(const Change& change);
   BackupCatalog change_as_writer(const Change& change);
@@ -100,6 +104,8 @@ class Repository {
   CatalogTurns turns_{*store_};
   Descriptor folder_lock_;
   std::string writer_;
+  std::string permit_;                       // If it needs one.
+  std::optional<uint64_t> silent_revision_;  // Whose writer has been waited out.
   std::mutex changing_;
   std::jthread heartbeat_;
 };

@@ -80,7 +80,7 @@ class Backup {
   void run() {
     require_outside_nodes(repository_.place());
     describe_cluster();  // For its refusals, before the place is touched.
-    inherit_layers(repository_.begin_writing());
+    inherit_layers(repository_.begin_writing(Repository::Work::kBackup));
     if (Result<> saved = capture([&] { save_one_snapshot(); }); !saved) {
       capture([&] { checkpoint(); });
       saved.take();
@@ -214,9 +214,14 @@ class Backup {
     for (const auto& [name, description] : described_) {
       SavedTable& table = listing_.tables[name];
       table.description = description;
+      // A purge after the snapshot is for the next backup to heed.
+      Json& purge = table.description["last_purge"];
+      if (!purge.is_number() || purge > cluster.at("snapshot")) purge = 0;
       if (!before.contains(name)) continue;
       SavedTable& earlier = before.at(name);
       if (!can_build_on(earlier.schema(), table.schema())) continue;
+      // The earlier files may have what was erased.
+      if (purge != 0 && purge != earlier.description["last_purge"]) continue;
       table.layers = std::move(earlier.layers);
       if (were_saved.contains(name) && earlier.description.at("id") == description.at("id") &&
           description.at("last_change") <= listing_.snapshot) {

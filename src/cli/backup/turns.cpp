@@ -17,7 +17,7 @@ constexpr int kMostListings = 20;
 bool honours_conditions(ObjectStore& store) {
   store.put(kProbeFile, "");
   const auto refuses = [&](const std::optional<std::string>& version) {
-    Result<bool> put = capture([&] { return store.put_if(kProbeFile, "", version); });
+    Result<bool> put = capture([&] { return store.put_if(kProbeFile, "", version, [] {}); });
     return put.ok() && !*put;
   };
   return refuses(std::nullopt) && refuses(fmt::format("\"{:032}\"", 0));

@@ -92,7 +92,7 @@ void remove_backups(const BackupOptions& options) {
     chosen_at = catalog.revision;
     return numbers = choose_to_remove(repository, catalog, options);
   });
-  const BackupCatalog catalog = repository.begin_writing();
+  const BackupCatalog catalog = repository.begin_writing(Repository::Work::kRemoval);
   if (chosen_at != catalog.revision - 1) numbers = choose_to_remove(repository, catalog, options);
   bytes += repository.remove(numbers);
   for (const uint64_t number : numbers) {

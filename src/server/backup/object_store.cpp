@@ -1,11 +1,13 @@
 #include "server/backup/object_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
 #include "base/checksum.h"
 #include "base/error.h"
 #include "io/posix.h"
+#include "io/real/credentials.h"
 #include "server/backup/s3_store.h"
 
 namespace chunkwise {
@@ -28,18 +30,36 @@ class FolderStore final : public ObjectStore {
     posix::replace_file(folder_ / name, bytes);
   }
 
-  // NFS shares the lock of a file among machines, but not that of a folder.
+  // A mount may have no locks, or keep them to one machine, so nothing rests on one. Each writer
+  // makes a draft, removes all others, and only then compares. So of two, one either sees the
+  // other's file in place, or has taken its draft away.
   bool put_if(const std::string& name, std::string_view bytes,
-              const std::optional<std::string>& version) override {
+              const std::optional<std::string>& version,
+              const std::function<void()>& check) override {
     const Descriptor lock = posix::open(folder_ / (name + ".lock"), O_RDWR | O_CREAT);
-    if (flock(lock.get(), LOCK_EX) != 0 && errno != ENOLCK && errno != ENOSYS) {
-      posix::fail("lock", folder_ / name);
+    flock(lock.get(), LOCK_EX);  // Where it works, writers do not foil each other.
+    const std::string draft = draft_prefix(name) + fmt::to_string(secure_random_number());
+    const fs::path from = folder_ / draft;
+    const fs::path to = folder_ / name;
+    const absl::Cleanup discard = [&] { unlink(from.c_str()); };
+    {
+      const Descriptor file = posix::open(from, O_WRONLY | O_CREAT | O_EXCL);
+      posix::write_at(file, 0, bytes, to);
+      if (fdatasync(file.get()) != 0) posix::fail("sync", to);
     }
+    check();
+    remove_drafts(name, draft);
     const std::optional<Object> found = get(name);
     if (found ? found->version != version : version.has_value()) return false;
-    put(name, bytes);
+    if (::rename(from.c_str(), to.c_str()) != 0) {
+      if (errno == ENOENT) return false;
+      posix::fail("replace", to);
+    }
+    posix::sync_folder(folder_);
     return true;
   }
+
+  void call_off_puts(const std::string& name) override { remove_drafts(name, ""); }
 
   void remove(const std::string& name) override {
     if (unlink((folder_ / name).c_str()) != 0 && errno != ENOENT) {
@@ -58,6 +78,14 @@ class FolderStore final : public ObjectStore {
   }
 
  private:
+  static std::string draft_prefix(const std::string& name) { return name + ".draft-"; }
+
+  void remove_drafts(const std::string& name, const std::string& spared) {
+    for (const auto& [draft, file] : list(draft_prefix(name))) {
+      if (draft != spared) remove(draft);
+    }
+  }
+
   fs::path folder_;
 };
 

@@ -2,6 +2,7 @@
 // durably. Every call blocks, and any thread may make it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -52,9 +53,14 @@ class ObjectStore {
   virtual std::optional<Object> get(const std::string& name) = 0;
   virtual void put(const std::string& name, std::string_view bytes) = 0;
   // Only over this version, or with none only if there is no such file. It may return false
-  // although an earlier attempt of the same call has succeeded.
+  // although an earlier attempt of the same call has succeeded. It first calls `check`, which may
+  // throw.
   virtual bool put_if(const std::string& name, std::string_view bytes,
-                      const std::optional<std::string>& version) = 0;
+                      const std::optional<std::string>& version,
+                      const std::function<void()>& check) = 0;
+  // In a folder, makes every `put_if` fail that has begun its check and has not yet taken effect.
+  // It needs no room.
+  virtual void call_off_puts(const std::string& /*name*/) {}
   // It need not exist.
   virtual void remove(const std::string& name) = 0;
   // The files whose names start so.

@@ -173,7 +173,9 @@ class S3Store final : public ObjectStore {
   }
 
   bool put_if(const std::string& name, std::string_view bytes,
-              const std::optional<std::string>& version) override {
+              const std::optional<std::string>& version,
+              const std::function<void()>& check) override {
+    check();
     const S3Request request{
         "PUT", name, "", bytes, {version ? "if-match: " + *version : "if-none-match: *"}};
     const S3Reply reply = send(request);

@@ -132,6 +132,7 @@ Task<HttpResponse> begin_backup(ApiCall& call) {
     }
     Json json = describe_for_backup(view.layout(), *table);
     json["last_change"] = last_changes.at(id).value;
+    json["last_purge"] = table->last_purge.epoch.value;
     for (const auto& [unused, stream] : point.streams) {
       if (stream.table == id) json["streams"][stream.source.topic] = stream.offsets;
     }
