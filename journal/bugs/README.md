@@ -635,3 +635,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-663: A killed load makes its own rerun fail](hang-663-rerun-of-killed-load.md)
 - [hang-681: The log placed ranges on nodes in maintenance](hang-681-the-log-places-ranges-on-nodes-in-maintenance.md)
 - [promise-680: A refused change stayed on the audit record as 202](promise-680-a-refused-change-stays-at-202.md)
+- [file-693: A partition whose recorded type was stale was refused](file-693-stale-pandas-types.md)
+- [file-694: A backslash in a pattern was refused](file-694-backslashes-in-patterns.md)
+- [hang-692: A dead broker kept stalling the other brokers' partitions](hang-692-a-dead-broker-stalled-the-others.md)
+- [hole-695: Backups after a purge kept the erased records](hole-695-purged-records-in-later-backups.md)
+- [loss-690: In a folder without locks, a command that woke undid later backups](loss-690-a-folder-without-locks.md)
+- [loss-691: A removal on a full volume took the pages of a backup that then succeeded](loss-691-room-made-from-a-live-backup.md)

@@ -11,6 +11,9 @@
 namespace chunkwise {
 namespace {
 
+// The node ends it once the brokers are silent, and the client once the node is.
+constexpr Duration kLongestCheckOfRejects = 24h;
+
 // No error quotes a line, which may have a password.
 Json read_properties(const std::string& path) {
   std::ifstream file(path);
@@ -50,7 +53,9 @@ void change_stream(const Target& target, const std::string& action, const Stream
   set("offset", options.offset);
   if (!options.ignored.empty()) body["ignore"] = options.ignored;
   if (options.properties_file) body["properties"] = read_properties(*options.properties_file);
-  target.connect()->change("POST", table_path(options.table, "stream/" + action), body);
+  target.connect()->send_change(
+      "POST", table_path(options.table, "stream/" + action), to_text(body), kJsonType,
+      options.rejects ? std::optional(kLongestCheckOfRejects) : std::nullopt);
 }
 
 void print_stream(const Json& stream) {

@@ -37,8 +37,9 @@ struct CatchUp {
   // Its end when the stream began. Any later gap has arisen behind the stream's back.
   std::optional<int64_t> first_end;
   int64_t accepted_end = 0;  // An operator has accepted the gaps before it.
+  int64_t seen = 0;          // When it was last known to be the same log, if that is known.
 
-  CW_FIELDS(time, first_end, accepted_end)
+  CW_FIELDS(time, first_end, accepted_end, seen)
 };
 
 struct StreamInfo {

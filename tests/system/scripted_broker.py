@@ -103,7 +103,8 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         super().__init__((host, port), ScriptedHandler)
         self.address, self.partitions = f"{host}:{self.server_address[1]}", [Partition()]
         self.cluster_id = "scripted"
-        self.listeners = []  # One for each broker of its cluster. The first leads.
+        self.listeners = []  # One for each broker of its cluster.
+        self.leaders = {}  # By partition, where it is not the first.
         self.controller = 1
         self.leaderless = set()  # Partitions.
         self.settings = {"cleanup.policy": "delete"}  # With None, it refuses to tell them.
@@ -157,7 +158,8 @@ class ScriptedHandler(socketserver.StreamRequestHandler):
             for n, (host, port) in enumerate((s.server_address for s in self.server.listeners), 1)
         ]
         leaders = [
-            -1 if n in self.server.leaderless else 1 for n in range(len(self.server.partitions))
+            -1 if n in self.server.leaderless else self.server.leaders.get(n, 1)
+            for n in range(len(self.server.partitions))
         ]
         partitions = [
             struct.pack(">hii", 0, *each) + array([one]) * 2 for each in enumerate(leaders)

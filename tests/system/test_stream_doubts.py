@@ -1,7 +1,9 @@
 """A stream that cannot be sure says so, and one that is only slowed down goes on."""
 
 import contextlib
+import http.client
 import json
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -265,7 +267,6 @@ def test_a_stopped_partition_lets_another_pass_a_long_aborted_transaction(stream
     wait_until(lambda: stream.numbers() == [1])
 
 
-@pytest.mark.known_issue("loss-361")
 def test_a_gap_that_arises_in_a_first_reading_stops_an_untold_topic(stream, broker):
     broker.settings, broker.partitions = None, [log_of({"n": 0}, b"bad", {"n": 1})]
     stream.add(broker)
@@ -292,6 +293,93 @@ def test_a_new_topic_that_has_expired_as_far_as_the_old_one_is_noticed(stream, b
     with nodes_down(stream):
         broker.partitions = [log_of(*records(2, 3, 4), start=2)]
     assert stream.stop_before(3)
+
+
+CLOCK_TEN_MINUTES_AHEAD = """
+#include <dlfcn.h>
+#include <time.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  static int (*real)(clockid_t, struct timespec*);
+  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+  const int result = real(clock, now);
+  if (clock == CLOCK_REALTIME) now->tv_sec += 600;
+  return result;
+}
+"""
+
+
+@pytest.fixture
+def long_outage(stream, tmp_path, monkeypatch):
+    build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
+    subprocess.run(build, input=CLOCK_TEN_MINUTES_AHEAD, text=True, check=True)
+
+    @contextlib.contextmanager
+    def outage():
+        with nodes_down(stream):
+            yield
+            monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
+
+    return outage()
+
+
+@pytest.mark.parametrize("numbers", [(2, 3, 4), (2, 3)], ids=["with more", "empty"])
+def test_an_emptied_partition_stops_after_a_long_outage(stream, broker, long_outage, numbers):
+    broker.partitions = [log_of(*records(0, 1), start=2)]
+    catch_up(stream, broker)
+    with long_outage:
+        broker.partitions = [log := log_of(*records(*numbers), start=2)]
+    wait_until(lambda: stream.listed("stopped")[0] or stream.listed("lag") == [0])
+    assert "made anew" in str(stream.listed("stopped")) and stream.numbers() == []
+    stream.command("skip", "--partition=0", "--offset=2")
+    with nodes_down(stream):
+        log.append(*records(5))
+    wait_until(lambda: stream.numbers() == [*numbers[2:], 5])
+
+
+def test_a_long_outage_stops_no_partition_that_can_hide_nothing(stream, broker, long_outage):
+    broker.partitions = [Partition(), log_of(*records(0, 1), start=1), log_of(*records(2))]
+    catch_up(stream, broker, "--rejects=bad")
+    with long_outage:
+        for log in broker.partitions:
+            log.append(*records(3, 4))
+        broker.partitions[2].start = 2
+    stream.reach(2, 4, 3)
+
+
+def test_a_dead_broker_holds_up_no_other_partition(stream, broker):
+    """Records commit between the question about its partition, and the verdict of silence."""
+
+    class Mute(ScriptedHandler):
+        def fetch(self, version, body):
+            if int.from_bytes(body[4:8]) < 100:  # Only the second connection waits so little.
+                asked.set()
+            revived.wait()
+            return super().fetch(version, body)
+
+    def goes_on_meanwhile():
+        with nodes_down(stream):
+            asked.clear()
+            stops = count_stops()
+        assert asked.wait(60)
+        log.append({"n": log.end})
+        stream.reach(log.end, 0)
+        return count_stops() == stops
+
+    def count_stops():
+        return (stream.cluster.folder / "node1.log").read_text().count("has stopped; see")
+
+    asked, revived = threading.Event(), threading.Event()
+    broker.add_broker()
+    broker.listeners[1].RequestHandlerClass = lambda request, client, _: Mute(
+        request, client, broker
+    )
+    broker.partitions, broker.leaders = [log := Partition(), Partition()], {1: 2}
+    try:
+        stream.add(broker)
+        assert any(goes_on_meanwhile() for _ in range(4))
+        assert "cannot read the topic" in stream.stop_of(1)
+    finally:
+        revived.set()
 
 
 def test_a_change_holds_for_every_record_that_comes_after_it(stream, broker):
@@ -458,7 +546,6 @@ def test_old_rejects_are_checked_without_reading_all_between_them(stream, broker
         assert len(stream.listed("lag")) == 1
 
 
-@pytest.mark.known_issue("hang-648")
 def test_old_rejects_may_take_longer_to_check_than_a_request_may_last(stream, broker):
     def fetch_slowly(offset, room):
         time.sleep(1)
@@ -474,6 +561,20 @@ def test_old_rejects_may_take_longer_to_check_than_a_request_may_last(stream, br
     finally:
         del log.fetch
     assert len(stream.listed("lag")) == 1
+
+
+def test_a_check_of_old_rejects_ends_with_the_timeout_that_its_client_names(stream, broker):
+    broker.partitions = [log := log_of(b"bad")]
+    log.repeat_last(2999)
+    catch_up(stream, broker, "--rejects=bad")
+    stream.command("remove")
+    log.fetch = lambda offset, room: Partition.fetch(log, offset, 1)
+    body = {"topic": TOPIC, "brokers": broker.address, "rejects": "bad"}
+    with contextlib.closing(http.client.HTTPConnection(stream.cluster.nodes[0]["address"])) as link:
+        headers = {"Authorization": f"Bearer {stream.cluster.token}"}
+        link.request("POST", "/v1/tables/t/stream/add?timeout=5", json.dumps(body), headers)
+        assert link.getresponse().status == 503
+    assert stream.listed("lag") == []
 
 
 def test_a_backup_has_the_offsets_of_its_very_snapshot(broker, start_cluster):

@@ -48,11 +48,12 @@ HttpResponse ApiClient::send(std::string method, std::string target, Bytes body,
 }
 
 HttpResponse ApiClient::send_change(std::string method, std::string target, Bytes body,
-                                    std::string_view type) {
+                                    std::string_view type, std::optional<Duration> silence) {
   HttpRequest request = make_request(std::move(method), std::move(target), std::move(body), type);
   for (const Time deadline = scheduler_.now() + patience_; true;) {
     request.headers["chunkwise-began"] = fmt::to_string(latest_snapshot());
-    auto response = capture([&] { return persist(request, kDefaultSilence, /*is_change=*/true); });
+    auto response = capture(
+        [&] { return persist(request, silence.value_or(kDefaultSilence), /*is_change=*/true); });
     const bool was_overtaken = !response && is_settled_ && !is_final_ &&
                                response.error().code() == ErrorCode::kUnavailable;
     if (!was_overtaken || scheduler_.now() > deadline) return response.take();

@@ -23,7 +23,7 @@ class ApiClient {
   // These take effect once, however often they are sent, and may throw kOutcomeUnknown. Any other
   // error means that they never will. A write or delete gets this client's writer id.
   HttpResponse send_change(std::string method, std::string target, Bytes body,
-                           std::string_view type);
+                           std::string_view type, std::optional<Duration> silence = std::nullopt);
   Json change(std::string method, std::string target, const Json& body = nullptr);
   Json write(const std::string& path, Bytes body, std::string_view type);
 

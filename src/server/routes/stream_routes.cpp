@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -96,15 +97,30 @@ KeySet future_rejects(std::string_view table, const StreamInfo& stream) {
   return keys;
 }
 
+// The brokers' time counts only against a timeout that the client has named.
+Task<bool> would_keep(ApiCall& call, const StreamInfo& stream, RecordBatch rejects) {
+  Task<bool> check = call.context.streams.would_keep(stream, std::move(rejects));
+  const Time began = call.context.env.now();
+  if (call.text("timeout").empty()) {
+    const absl::Cleanup extend = [&] { call.extend_timeout(call.context.env.now() - began); };
+    co_return co_await std::move(check);
+  }
+  if (const auto keeps = co_await until(call.deadline(), std::move(check))) co_return *keeps;
+  throw Error(ErrorCode::kUnavailable,
+              "the old rejects were not compared with the topic within the timeout; name none");
+}
+
 // They may be the last copies of records that an earlier topic of that name had at those offsets.
-Task<> refuse_to_replace_rejects(const ApiCall& call, const StreamInfo& stream, std::string name) {
-  const ReadOptions options{.timeout = call.deadline() - call.context.env.now()};
-  const ReadPoint point = co_await call.context.jobs.open(name, options);
-  for (PageRequest request{future_rejects(call.subject, stream), point.table.schema.all_columns(),
+Task<> refuse_to_replace_rejects(ApiCall& call, const StreamInfo& stream, std::string name) {
+  for (PageRequest request{future_rejects(call.subject, stream), rejects_schema().all_columns(),
                            kRejectsAtOnce};
        true;) {
+    // One snapshot might not last.
+    const ReadOptions options{.timeout = call.deadline() - call.context.env.now()};
+    const ReadPoint point = co_await call.context.jobs.open(name, options);
+    if (point.table.id != stream.rejects) throw table_dropped_error();
     Page page = co_await call.context.jobs.read_page(point, request);
-    if (!co_await call.context.streams.would_keep(stream, std::move(page.records))) break;
+    if (!co_await would_keep(call, stream, std::move(page.records))) break;
     if (!page.resume) co_return;
     request.keys = request.keys.intersect(KeyInterval{*page.resume});
   }
@@ -115,7 +131,7 @@ Task<> refuse_to_replace_rejects(const ApiCall& call, const StreamInfo& stream, 
 }
 
 // Makes the table if need be.
-Task<TableId> find_rejects(const ApiCall& call, const StreamInfo& stream, std::string name) {
+Task<TableId> find_rejects(ApiCall& call, StreamInfo stream, std::string name) {
   if (name.empty()) co_return TableId{};
   StoreNode& store = call.context.store;
   const TableInfo* table = store.view().layout().table_named(name);
@@ -125,7 +141,8 @@ Task<TableId> find_rejects(const ApiCall& call, const StreamInfo& stream, std::s
     throw Error(ErrorCode::kInvalidInput, "'{}' is not a table of rejects; name a new one", name);
   }
   const TableId id = table->id;
-  if (id != stream.rejects) co_await refuse_to_replace_rejects(call, stream, name);
+  if (std::exchange(stream.rejects, id) != id)
+    co_await refuse_to_replace_rejects(call, stream, name);
   co_return id;
 }
 
@@ -264,6 +281,7 @@ Task<HttpResponse> add_stream(ApiCall& call) {
     const std::string from = body.text("from", "earliest");
     const ChooseOffsets choose = std::bind_front(first_offsets, from);
     TopicSurvey survey = co_await apply_settings(call, body, stream, choose);
+    const int64_t surveyed = calendar_now();
     stream.offsets = std::move(survey.offsets);
     stream.last_records = std::move(survey.last_records);
     // With offsets of its own, as after a restore, it may have been behind for any time. The anchor
@@ -271,9 +289,10 @@ Task<HttpResponse> add_stream(ApiCall& call) {
     const bool has_own_offsets = from != "earliest" && from != "latest";
     for (const auto& [partition, offset] : stream.offsets) {
       CatchUp& start = stream.caught_up[partition];
-      start = {calendar_now(), survey.bounds.at(partition).end};
+      start = {surveyed, survey.bounds.at(partition).end};
       if (has_own_offsets && table.first_write) start = long_ago_at(offset);
       if (has_own_offsets && offset > 0) start.time = 0;
+      start.seen = surveyed;
     }
     co_await require_place(call, stream, survey.shape);
     stream.rejects = co_await find_rejects(call, stream, body.text("rejects", ""));
@@ -310,17 +329,18 @@ Task<HttpResponse> skip_in_stream(ApiCall& call) {
   const uint64_t partition = body.count("partition", UINT64_MAX);
   const uint64_t offset = body.count("offset", UINT64_MAX);
   co_return co_await change_streams(call, [&]() -> Task<Command> {
-    const StreamInfo stream = co_await find_stream(call, body.text("topic", ""));
+    StreamInfo stream = co_await find_stream(call, body.text("topic", ""));
     AskStreamReports::Reply reports = co_await ask_reports(call);
     for (const auto& [number, report] : reports[stream.id]) {
       const PartitionStop stop = report.stop.value_or(PartitionStop{});
       if (std::cmp_equal(number, partition) && std::cmp_equal(stop.offset, offset) &&
           stream.offset_of(number) == stop.offset && stop.skipped) {
-        OffsetStep step{number, stop.offset, stop.skip_to, stop.skipped};
+        OffsetStep step{number, stop.offset, stop.skip_to, stop.skipped, stream.caught_up[number]};
         if (stop.may_lack_deletes) {
           const int64_t end = report.end.value_or(stop.skip_to);
           step.caught_up = {calendar_now(), end, end};
         }
+        step.caught_up->seen = calendar_now();
         co_return AdvanceStream{stream.id, {step}, stream.version};
       }
     }

@@ -11,8 +11,7 @@ namespace {
 
 constexpr int64_t kNewAge = 5s / 1ms;
 constexpr int64_t kIdleNewsInterval = 1min / 1ms;
-// Kafka's default is a day.
-constexpr int64_t kAssumedRetention = 1h / 1ms;
+constexpr int64_t kLongestUnwatched = 2 * kIdleNewsInterval;
 
 }  // namespace
 
@@ -32,6 +31,7 @@ void BacklogAge::assume(int64_t timestamp) {
 
 void BacklogAge::note(int64_t position, int64_t end, Duration ago) {
   const Goal latest{end, calendar_now() - ago / 1ms};
+  caught_up_.seen = latest.time;
   if (!goal_ || position >= end) goal_ = latest;
   if (position < goal_->end) return;
   caught_up_.time = goal_->time;
@@ -42,13 +42,18 @@ void BacklogAge::note(int64_t position, int64_t end, Duration ago) {
 std::optional<CatchUp> BacklogAge::news(bool has_moved) {
   // By the calendar's minutes, so that idle partitions share their entries of the log.
   const int64_t unit = has_moved ? 1 : kIdleNewsInterval;
-  if (caught_up_.time / unit == told_.time / unit && caught_up_.first_end == told_.first_end)
+  if (caught_up_.time / unit == told_.time / unit && caught_up_.first_end == told_.first_end &&
+      caught_up_.seen / kIdleNewsInterval == told_.seen / kIdleNewsInterval)
     return std::nullopt;
   return told_ = caught_up_;
 }
 
 bool BacklogAge::is_new() const {
   return has_caught_up_ && caught_up_.time > calendar_now() - kNewAge;
+}
+
+bool BacklogAge::was_left_unwatched() const {
+  return caught_up_.seen != 0 && caught_up_.seen < calendar_now() - kLongestUnwatched;
 }
 
 std::optional<BacklogAge::Doubt> BacklogAge::doubt_about_gaps(
@@ -65,9 +70,7 @@ std::optional<BacklogAge::Doubt> BacklogAge::doubt_about_gaps(
           ? "the stream has been behind for longer than the topic's delete.retention.ms"
           : "the stream has been behind, and the brokers do not tell how long the topic keeps them "
             "(with the right DescribeConfigs, it goes on by itself if none can have gone)"};
-  const int64_t time_in_backlog = std::min(age, calendar_now() - first_reading_);
-  if (is_told ? first_reading_ > calendar_now() - std::max(retention, kNewAge)
-              : time_in_backlog < kAssumedRetention) {
+  if (first_reading_ > calendar_now() - std::max(is_told ? retention : 0, kNewAge)) {
     doubt.from = std::max(doubt.from, caught_up_.first_end.value_or(0));
   }
   return doubt;

@@ -31,6 +31,8 @@ class BacklogAge {
   void assume(int64_t timestamp);
   // The reader is at `position`, and the partition ended at `end` so long ago.
   void note(int64_t position, int64_t end, Duration ago);
+  // The reader has seen where the log begins, and accounts for the offsets that are gone.
+  void note_expiry() { caught_up_.seen = calendar_now(); }
   // Nothing has been taken yet, so the deletes from before the stream began cannot have been
   // missed.
   void begin_first_reading() { first_reading_ = calendar_now(); }
@@ -39,6 +41,9 @@ class BacklogAge {
 
   // This very reader has just been at the end, where Kafka compacts nothing.
   bool is_new() const;
+  // For minutes, no reader has seen the partition, and no operator has vouched for it.
+  // A stream of 0.4 has no record of that.
+  bool was_left_unwatched() const;
   struct Doubt {
     int64_t from = 0;
     std::string reason;

@@ -123,13 +123,48 @@ struct KafkaClient::Impl {
     if (event.kind == kRecord) cursor.last = claim.records.emplace_back(event.fingerprint);
   }
 
+  // Ahead of the records, which may commit though the partition then stops.
+  void tell_news_first(int32_t partition, std::vector<KafkaEvent>& events) {
+    if (const auto news = cursors.at(partition).backlog.news(/*has_moved=*/false))
+      events.insert(events.begin(),
+                    {.kind = kCaughtUp, .partition = partition, .caught_up = *news});
+  }
+
+  void stop_at_last(std::vector<KafkaEvent>& events) {
+    const int32_t partition = events.back().partition;
+    consumer.stop(partition);
+    if (events.back().kind != kExpired) return;
+    cursors.at(partition).backlog.note_expiry();
+    tell_news_first(partition, events);
+  }
+
+  // A broker that is down stays so for many connections, and the others' partitions must not wait
+  // for it each time. So a partition is read again only once its broker has answered.
+  std::vector<int32_t> partitions_in_reach(KafkaReading& reading) {
+    std::vector<int32_t> reached;
+    for (const int32_t partition : std::set(consumer.started())) {
+      const Cursor& cursor = cursors.at(partition);
+      Result<bool> has_answered = capture([&] {
+        return cursor.has_events || consumer.end_of(partition) ||
+               (Clock::now() >= cursor.checked + kSightingInterval &&
+                verifier.has_answered(partition, cursor.position));
+      });
+      if (has_answered && *has_answered) reached.push_back(partition);
+      if (has_answered) continue;
+      consumer.stop(partition);
+      reading.events.push_back(failure(partition, has_answered.error().what()));
+      reading.lacks_broker = true;
+    }
+    return reached;
+  }
+
   // librdkafka says nothing of a partition that is out of reach, or of a log that was replaced by
   // one of the same length. So those that are quiet get a claim of no records.
-  void claim_quiet_partitions(Claims& claims) {
+  void claim_quiet_partitions(const std::vector<int32_t>& partitions, Claims& claims) {
     const Time now = Clock::now();
     // Those that are behind mostly wait for their turn, and each look at one fetches a batch.
     bool has_one_behind = false;
-    for (const int32_t partition : consumer.started()) {
+    for (const int32_t partition : partitions) {
       if (claims.contains(partition)) continue;
       const Cursor& cursor = cursors.at(partition);
       const bool is_new_end = cursor.is_at_end && !cursor.anchor_checked;
@@ -151,7 +186,10 @@ struct KafkaClient::Impl {
     if (const auto log = verdict->outside) return out_of_range(partition, from, *log);
     if (verdict->is_other_log) return KafkaEvent{kRewound, partition};
     std::optional<RecordFingerprint> unknown = verdict->unknown_record;
-    if (verdict->has_no_past && cursors.at(partition).seen < Clock::now() - kUnbrokenWatch) {
+    const Cursor& cursor = cursors.at(partition);
+    const bool may_be_new =
+        verdict->has_no_past || (verdict->is_emptied && cursor.backlog.was_left_unwatched());
+    if (may_be_new && cursor.seen < Clock::now() - kUnbrokenWatch) {
       unknown = nothing_before(from);
     }
     if (!unknown) return std::nullopt;
@@ -223,8 +261,8 @@ struct KafkaClient::Impl {
             objection.kind == kOldGap && event.kind != kEnd && event.next < objection.next;
         return event.partition == objection.partition && !comes_first;
       });
-      consumer.stop(objection.partition);
       events.push_back(objection);
+      stop_at_last(events);
     };
     const Time began = Clock::now();
     std::vector<int32_t> verified;
@@ -244,10 +282,7 @@ struct KafkaClient::Impl {
       }
       if (!claim.anchor) cursor.backlog.begin_first_reading();
       cursor.backlog.assume(verdict->anchor_time);
-      // Ahead of the records, which may commit though the partition then stops.
-      if (const auto news = cursor.backlog.news(/*has_moved=*/false))
-        events.insert(events.begin(),
-                      {.kind = kCaughtUp, .partition = partition, .caught_up = *news});
+      tell_news_first(partition, events);
       verified.push_back(partition);
     }
     std::ranges::for_each(objections_to_gaps(verified, claims), object);
@@ -327,7 +362,7 @@ KafkaReading KafkaClient::read(size_t most_records, size_t most_bytes) {
     if (event.kind == kRecord || event.kind == kEnd) {
       impl_->advance(event, claims);
     } else {
-      stop(event.partition);
+      impl_->stop_at_last(events);
     }
     bytes += message->len + message->key_len;
   }
@@ -337,7 +372,7 @@ KafkaReading KafkaClient::read(size_t most_records, size_t most_bytes) {
     }
     return reading;
   }
-  impl_->claim_quiet_partitions(claims);
+  impl_->claim_quiet_partitions(impl_->partitions_in_reach(reading), claims);
   impl_->verify(claims, reading);
   const auto has_events = [&](int32_t partition) {
     return impl_->cursors.at(partition).has_events;

@@ -138,7 +138,9 @@ KafkaConsumer::KafkaConsumer(const KafkaSource& source, FetchRoom room, Duration
 }
 
 KafkaConsumer::~KafkaConsumer() {
-  stop_all();
+  while (!started_.empty()) {
+    stop(*started_.begin());
+  }
 }
 
 KafkaConsumer::Owned<const rd_kafka_metadata_t> KafkaConsumer::metadata() {
@@ -231,12 +233,6 @@ void KafkaConsumer::start(int32_t partition, int64_t offset) {
 
 void KafkaConsumer::stop(int32_t partition) {
   if (started_.erase(partition) > 0) rd_kafka_consume_stop(topic_.get(), partition);
-}
-
-void KafkaConsumer::stop_all() {
-  while (!started_.empty()) {
-    stop(*started_.begin());
-  }
 }
 
 KafkaConsumer::Message KafkaConsumer::next(Duration wait) {

@@ -43,7 +43,6 @@ class KafkaConsumer {
 
   void start(int32_t partition, int64_t offset);
   void stop(int32_t partition);
-  void stop_all();
   const std::set<int32_t>& started() const { return started_; }
   // A committed record, an end or an error of a started partition. Null if none comes in time.
   Message next(Duration wait);
@@ -55,6 +54,8 @@ class KafkaConsumer {
   // As of the last fetch, if there has been one.
   std::optional<int64_t> end_of(int32_t partition) const;
   bool is_receiving() const { return traffic_.is_receiving(kAnswerTime); }
+  // By a slow link or a quota, at this moment.
+  bool is_held_up() const { return is_receiving() || traffic_.has_fetched_within(0s); }
   // An answer may be late because the link is slow, or aborted records are being passed over.
   bool is_busy() const { return is_receiving() || traffic_.has_fetched_within(kAnswerTime); }
 

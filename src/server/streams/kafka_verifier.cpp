@@ -18,6 +18,11 @@ OffsetSpan with_anchor(const KafkaVerifier::Claim& claim) {
           claim.offsets.end};
 }
 
+Error silence_error(const KafkaConsumer& consumer) {
+  return {ErrorCode::kUnreachable,
+          "cannot read the topic '{}': no broker answers for the partition", consumer.topic()};
+}
+
 }  // namespace
 
 KafkaVerifier::KafkaVerifier(const KafkaSource& source, FetchRoom room)
@@ -59,10 +64,27 @@ KafkaVerifier::Verdict KafkaVerifier::judge(int32_t partition, const Claim& clai
   }
   if (has_anchor) return {.anchor_time = reading.first_time};
   if (!claim.checks_past) return {};
-  const auto earlier =
-      last_records({{partition, {span.begin == 0 ? 0 : bounds().begin, span.begin}}});
+  const int64_t log_begin = span.begin == 0 ? 0 : bounds().begin;
+  const auto earlier = last_records({{partition, {log_begin, span.begin}}});
   if (!earlier.empty()) return {.unknown_record = earlier.at(partition)};
-  return {.has_no_past = claim.anchor && claim.anchor != nothing_before(claim.anchor->offset)};
+  return {.has_no_past = claim.anchor && claim.anchor != nothing_before(claim.anchor->offset),
+          .is_emptied = log_begin > 0};
+}
+
+bool KafkaVerifier::has_answered(int32_t partition, int64_t offset) {
+  if (answered_.contains(partition) || consumer_.end_of(partition)) {
+    consumer_.stop(partition);
+    return true;
+  }
+  const Time now = std::chrono::steady_clock::now();
+  if (!consumer_.started().contains(partition)) {
+    consumer_.start(partition, offset);
+    hailed_[partition] = now;
+  }
+  if (now < hailed_.at(partition) + KafkaConsumer::kAnswerTime || consumer_.is_held_up())
+    return false;
+  consumer_.stop(partition);
+  throw silence_error(consumer_);
 }
 
 std::map<int32_t, RecordFingerprint> KafkaVerifier::last_records(OffsetSpans spans) {
@@ -83,16 +105,34 @@ std::map<int32_t, RecordFingerprint> KafkaVerifier::last_records(OffsetSpans spa
 
 // Partitions are started afresh, so nothing that it gives was fetched before the call.
 std::map<int32_t, KafkaVerifier::Reading> KafkaVerifier::read(const OffsetSpans& spans) {
-  consumer_.next(0s);  // Drops what was fetched ahead, which would count against the queue's size.
-  const absl::Cleanup stop = [&] { consumer_.stop_all(); };
+  const auto note_answer = [&](const rd_kafka_message_t& message) {
+    answered_.insert(message.partition);
+    consumer_.stop(message.partition);
+  };
+  // This also drops what was fetched ahead, which would count against the queue's size.
+  while (const KafkaConsumer::Message message = consumer_.next(0s)) {
+    note_answer(*message);
+  }
+  std::set<int32_t> awaited;
+  const absl::Cleanup stop = [&] {
+    for (const int32_t partition : awaited) {
+      consumer_.stop(partition);
+    }
+  };
   for (const auto& [partition, span] : spans) {
+    consumer_.stop(partition);
     consumer_.start(partition, span.begin);
+    awaited.insert(partition);
   }
   std::map<int32_t, Reading> readings;
-  while (!consumer_.started().empty()) {
+  while (!awaited.empty()) {
     const KafkaConsumer::Message message = consumer_.next(KafkaConsumer::kAnswerTime);
     if (!message && !consumer_.is_busy()) break;
     if (!message) continue;
+    if (!awaited.contains(message->partition)) {
+      note_answer(*message);
+      continue;
+    }
     Reading& reading = readings[message->partition];
     const int64_t end = spans.at(message->partition).end;
     if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
@@ -107,11 +147,10 @@ std::map<int32_t, KafkaVerifier::Reading> KafkaVerifier::read(const OffsetSpans&
                                 message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
     }
     consumer_.stop(message->partition);
+    awaited.erase(message->partition);
   }
-  for (const int32_t partition : consumer_.started()) {
-    readings[partition].failure =
-        Error(ErrorCode::kUnreachable,
-              "cannot read the topic '{}': no broker answers for the partition", consumer_.topic());
+  for (const int32_t partition : awaited) {
+    readings[partition].failure = silence_error(consumer_);
   }
   return readings;
 }

@@ -35,6 +35,8 @@ class KafkaVerifier {
     std::optional<RecordFingerprint> unknown_record;
     // It lacks the anchor and every earlier record, so nothing in it shows which log it is.
     bool has_no_past = false;
+    // It begins above 0 and has no earlier record, whether or not the anchor was one.
+    bool is_emptied = false;
     int64_t anchor_time = 0;  // Its timestamp, if it was found.
   };
 
@@ -44,6 +46,9 @@ class KafkaVerifier {
 
   // A partition gets an error if it should be fetched again: kUnreachable if its broker is silent.
   std::map<int32_t, Result<Verdict>> verify(const std::map<int32_t, Claim>& claims);
+  // Whether the partition's broker has ever answered a fetch. It sends one if need be, and alone
+  // does not wait: a later call tells, or throws that error.
+  bool has_answered(int32_t partition, int64_t offset);
   // The last record in each span that has one. Throws such errors.
   std::map<int32_t, RecordFingerprint> last_records(OffsetSpans spans);
 
@@ -62,6 +67,9 @@ class KafkaVerifier {
   Verdict judge(int32_t partition, const Claim& claim, Reading reading);
 
   KafkaConsumer consumer_;
+  // When `has_answered` started each partition, and those of them that have given a message.
+  std::map<int32_t, Time> hailed_;
+  std::set<int32_t> answered_;
 };
 
 }  // namespace chunkwise

@@ -35,7 +35,8 @@ std::map<int64_t, std::map<int64_t, Contents>> by_partition_and_offset(const Rec
 
 }  // namespace
 
-bool would_keep_rejects(const StreamInfo& stream, const RecordBatch& rejects, FetchRoom room) {
+bool would_keep_rejects(const StreamInfo& stream, const RecordBatch& rejects, FetchRoom room,
+                        const std::stop_token& stop) {
   auto unproven = by_partition_and_offset(rejects);
   std::vector<int32_t> partitions;
   for (const auto& [partition, offset] : stream.offsets) {
@@ -54,6 +55,7 @@ bool would_keep_rejects(const StreamInfo& stream, const RecordBatch& rejects, Fe
   }
   std::map<int32_t, size_t> passed_bytes;
   while (!consumer.started().empty()) {
+    if (stop.stop_requested()) throw Error(ErrorCode::kCancelled, "its request has ended");
     const KafkaConsumer::Message message = consumer.next(KafkaConsumer::kAnswerTime);
     if (!message && consumer.is_busy()) continue;
     if (!message) {

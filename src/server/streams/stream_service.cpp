@@ -1,5 +1,7 @@
 #include "server/streams/stream_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "server/streams/old_rejects.h"
 #include "server/streams/stream_assigner.h"
 #include "server/streams/stream_reader.h"
@@ -73,9 +75,11 @@ Task<TopicSurvey> StreamService::survey(KafkaSource source, ChooseOffsets choose
 
 Task<bool> StreamService::would_keep(StreamInfo stream, RecordBatch rejects) {
   if (rejects.size == 0) co_return true;
+  std::stop_source request;
+  const absl::Cleanup end = [&] { request.request_stop(); };
   co_return co_await parts_->threads.run(
-      [stream = std::move(stream), rejects = std::move(rejects)] {
-        return would_keep_rejects(stream, rejects, kSurveyRoom);
+      [stream = std::move(stream), rejects = std::move(rejects), stop = request.get_token()] {
+        return would_keep_rejects(stream, rejects, kSurveyRoom, stop);
       });
 }
 
