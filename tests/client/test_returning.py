@@ -53,6 +53,38 @@ def test_a_source_returns_its_own_named_tuples_and_dataclasses(txns, head):
     assert (repr(first), first.a, first) == ("Pair(a=1, b='b')", 1, second)
 
 
+def returning_a_pair(head, members=""):
+    imports = "import abc, enum, typing\nfrom dataclasses import dataclass, field\n"
+    text = f"{head}:\n a: int\n b: str = 'b'\n {members}\ndef job(_): return Pair(1)"
+    return chunkwise.Source(imports + text, "job")
+
+
+@pytest.mark.parametrize(
+    "head, members",
+    [
+        ("@dataclass(frozen=True)\nclass Pair(abc.ABC)", ""),
+        ("@dataclass\nclass Pair(typing.Generic[typing.AnyStr])", ""),
+        ("@dataclass(slots=True)\nclass One: a: int\n@dataclass\nclass Pair(One)", ""),
+        ("@dataclass\nclass Pair", "b = field(init=False, default='b')"),
+        ("@dataclass\nclass Pair", "def __getstate__(self): return {'a': '1', 'b': 'b'}"),
+        ("@dataclass\nclass Pair", "def __reduce__(self): return Pair, (self.a,)"),
+        ("@dataclass\nclass Pair", "b = property(lambda _: 'b', lambda *_: None)"),
+        (
+            "class Two(typing.NamedTuple): a: int; b: str = 'b'\nclass Pair(Two)",
+            "def __getnewargs__(self): return 2, 2",
+        ),
+    ],
+)
+def test_fields_come_back_however_their_class_keeps_them(txns, head, members):
+    assert repr(txns.run(returning_a_pair(head, members))) == "Pair(a=1, b='b')"
+
+
+@pytest.mark.parametrize("base", ["set", "dict", "list"])
+def test_a_local_dataclass_that_is_a_container_too_is_refused(txns, base):
+    with pytest.raises(chunkwise.InvalidInput, match=f"Pair, which would be no {base}"):
+        txns.run(returning_a_pair(f"@dataclass\nclass Pair({base})"))
+
+
 def test_another_class_of_a_source_is_refused(txns):
     with pytest.raises(chunkwise.Refused, match="job.Own.*own named tuples and dataclasses"):
         txns.run(chunkwise.Source("class Own: pass\ndef job(_): return Own()", "job"))

@@ -13,6 +13,7 @@
 #include "cpython/packages.h"
 #include "cpython/record_dicts.h"
 #include "driver/result/identities.h"
+#include "driver/result/local_classes.h"
 #include "driver/support.h"
 #include "frontend/classes.h"
 #include "frontend/interrupt.h"
@@ -28,10 +29,6 @@ constexpr int kLastProtocolWithNamedMemo = 3;
 constexpr int kMaxJsonDepth = 200;
 constexpr int kMaxFactoryDepth = 4;
 constexpr size_t kMaxTracebackFrames = 100;
-
-bool is_local(py::handle definition) {
-  return text_of(py::getattr(definition, "__qualname__", py::str())).find('<') != std::string::npos;
-}
 
 // The name under which the client knows a function or class that it sent, or else null.
 py::object name_in_client(py::handle object) {
@@ -165,34 +162,6 @@ py::object factory_recipe(py::handle function) {
   return recipe("functools.partial", py::handle(Py_NotImplemented), function.attr("__qualname__"));
 }
 
-// Objects that these methods tell apart could become one key in the client.
-void require_usual_equality(py::handle type) {
-  for (const char* name : {"__eq__", "__hash__"}) {
-    const py::object code = py::getattr(type.attr(name), "__code__", py::none());
-    if (code.is_none() || text_of(code.attr("co_filename")) == "<string>") continue;
-    throw py::type_error(fmt::format("it holds a {}, whose own {} would be lost",
-                                     text_of(type.attr("__name__")), name));
-  }
-}
-
-py::object dataclass_recipe(py::handle type) {
-  py::list fields;
-  py::list ignored;
-  for (const py::handle field : library_object("dataclasses.fields")(type)) {
-    fields.append(field.attr("name"));
-    if (!py::bool_(field.attr("compare"))) ignored.append(field.attr("name"));
-  }
-  const py::object given = type.attr("__dataclass_params__");
-  const bool has_slots = py::hasattr(type, "__slots__");
-  if (py::bool_(given.attr("eq")) && !py::bool_(given.attr("order")) && !has_slots &&
-      ignored.empty()) {
-    return recipe("dataclasses.make_dataclass", type.attr("__name__"), fields);
-  }
-  const py::dict options("eq"_a = given.attr("eq"), "order"_a = given.attr("order"),
-                         "frozen"_a = given.attr("frozen"), "slots"_a = has_slots);
-  return recipe("dataclasses.make_dataclass", type.attr("__name__"), fields, options, ignored);
-}
-
 // A client cannot import what was defined inside a function, so it gets the nearest thing.
 py::object stand_in(py::handle object) {
   if (py::object faithful = faithful_recipe(object)) return faithful;
@@ -205,24 +174,7 @@ py::object stand_in(py::handle object) {
   }
   // Almost always a defaultdict's factory.
   if (PyFunction_Check(object.ptr()) && is_local(object)) return factory_recipe(object);
-  if (PyType_Check(object.ptr())) {
-    const py::object name = object.attr("__name__");
-    const py::object home =
-        py::module_::import("sys").attr("modules").attr("get")(object.attr("__module__"));
-    // The Python client has never run a Source, which it sends as this module.
-    const bool is_of_source =
-        from_support("hidden_names") && text_of(object.attr("__module__")) == "job";
-    if (!is_local(object) && !is_of_source && py::getattr(home, name, object).is(object) &&
-        py::hasattr(home, name)) {
-      return py::reinterpret_borrow<py::object>(Py_NotImplemented);
-    }
-    const bool is_tuple = py::hasattr(object, "_fields");
-    if (is_tuple || py::hasattr(object, "__dataclass_fields__")) {
-      require_usual_equality(object);
-      return is_tuple ? recipe("collections.namedtuple", name, object.attr("_fields"))
-                      : dataclass_recipe(object);
-    }
-  }
+  if (py::object local = recipe_of_local_class(object)) return local;
   return py::reinterpret_borrow<py::object>(Py_NotImplemented);
 }
 
@@ -258,18 +210,6 @@ Bytes pickled(py::handle value) {
 bool is_json_scalar(py::handle value) {
   PyObject* const raw = value.ptr();
   return value.is_none() || PyLong_Check(raw) || PyFloat_Check(raw) || PyUnicode_Check(raw);
-}
-
-// Those in its slots too. Null if it has no place for any.
-py::object attributes_of(py::handle object) {
-  const py::list slots = library_object("copyreg._slotnames")(py::type::handle_of(object));
-  if (slots.empty()) return py::getattr(object, "__dict__", py::handle());
-  py::dict attributes;
-  for (const py::handle name : slots) {
-    if (py::hasattr(object, name)) attributes[name] = object.attr(name);
-  }
-  attributes.attr("update")(py::getattr(object, "__dict__", py::dict()));
-  return attributes;
 }
 
 // A copy of `value` that holds only what JSON has.
@@ -318,7 +258,7 @@ py::object for_json(py::handle value, int depth) {
   const bool is_own = is_job_class(type) && reinterpret_cast<PyTypeObject*>(type.ptr())->tp_new ==
                                                 PyBaseObject_Type.tp_new;
   const py::object attributes =
-      is_own ? attributes_of(value) : py::getattr(value, "__dict__", py::handle());
+      is_own ? attributes_with_slots(value) : py::getattr(value, "__dict__", py::handle());
   const bool has_attributes = attributes && PyCallable_Check(value.ptr()) == 0;
   return has_attributes ? for_json(attributes, depth + 1) : py::str(value);
 }
