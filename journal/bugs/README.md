@@ -641,3 +641,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-695: Backups after a purge kept the erased records](hole-695-purged-records-in-later-backups.md)
 - [loss-690: In a folder without locks, a command that woke undid later backups](loss-690-a-folder-without-locks.md)
 - [loss-691: A removal on a full volume took the pages of a backup that then succeeded](loss-691-room-made-from-a-live-backup.md)
+- [wrong-720: A local dataclass's fields came back as their names](wrong-720-fields-came-back-as-their-names.md)
+- [wrong-721: `operator.iadd` of a list and a table left the list unchanged](wrong-721-iadd-of-a-table-was-lost.md)

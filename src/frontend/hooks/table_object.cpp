@@ -1,7 +1,5 @@
 #include "frontend/hooks/table_object.h"
 
-#include <opcode.h>
-
 #include <algorithm>
 #include <array>
 
@@ -129,26 +127,13 @@ PyObject* concatenate(PyObject* left, PyObject* right) {
   });
 }
 
-// A loop's step may be the replay of a `+=`.
-bool may_add_in_place() {
-  const py::object frame = running_frame();
-  if (!frame) return true;
-  auto* const raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
-  const py::object code = checked(reinterpret_cast<PyObject*>(PyFrame_GetCode(raw)));
-  const py::bytes steps = checked(PyCode_GetCode(reinterpret_cast<PyCodeObject*>(code.ptr())));
-  const auto step = std::string_view(steps).substr(PyFrame_GetLasti(raw));
-  const auto operation = static_cast<uint8_t>(step[0]);
-  if (operation == BINARY_OP) return step[1] != NB_ADD;
-  return operation == FOR_ITER || operation == SEND || current_run().source.has_word("iadd") ||
-         current_run().source.has_word(".iadd");
+PyObject* add_to_list(PyObject* left, PyObject* right) {
+  return PyList_Check(left) ? concatenate(left, right) : Py_NewRef(Py_NotImplemented);
 }
 
-// Python also calls this for `rows += txns`, which must change the list.
-PyObject* add_to_list(PyObject* left, PyObject* right) {
-  return for_python([&] {
-    return checked(PyList_Check(left) && !may_add_in_place() ? concatenate(left, right)
-                                                             : Py_NewRef(Py_NotImplemented));
-  });
+PyObject* add_to_list_in_place(PyObject* list, PyObject* other) {
+  if (!NativeType<Table>::is(other)) Py_RETURN_NOTIMPLEMENTED;
+  return PyList_Type.tp_as_sequence->sq_inplace_concat(list, other);
 }
 
 PyObject* repeat_table(PyObject* self, Py_ssize_t times) {
@@ -317,6 +302,10 @@ py::object iterator_over(std::unique_ptr<RecordStream> stream) {
 }
 
 std::vector<PyType_Slot> Table::slots() {
+  // Python asks both operands' number methods before a list's own `+=`, and tells `add_to_list`
+  // nothing of which operator it is called for.
+  static PyNumberMethods of_lists{.nb_inplace_add = add_to_list_in_place};
+  PyList_Type.tp_as_number = &of_lists;
   static std::array methods = {method<copy_table>("__copy__", METH_NOARGS),
                                method<copy_table>("__deepcopy__", METH_O), PyMethodDef{}};
   return {{Py_tp_methods, methods.data()},
