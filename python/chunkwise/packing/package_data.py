@@ -179,14 +179,9 @@ def _is_set_again(file: str, kind: str, name: str) -> bool:
 
 
 @functools.cache
-def _is_constant(module: ModuleType, kind: str, name: str, has_grown: bool) -> bool:
-    if _is_set_again(str(module.__file__), kind, name):
-        return False
-    if has_grown and name.startswith("_") and not _has_setter(str(module.__file__), name):
-        return False
-    start = starts_in(module)[kind, name]
-    is_filled = has_grown and start is not None
-    if is_filled and not _only_reads(str(module.__file__), name):  # This spares the other files.
+def is_left_alone(module: ModuleType, name: str, with_items: bool) -> bool:
+    """Whether its package changes what has that name only in a setter that it never calls."""
+    if with_items and not _only_reads(str(module.__file__), name):  # This spares the other files.
         return False
     files = str(module.__file__), *sources_of(module.__name__.partition(".")[0]).values()
     if any("" in _changers(file, name) for file in files):
@@ -194,7 +189,18 @@ def _is_constant(module: ModuleType, kind: str, name: str, has_grown: bool) -> b
     for setter in {setter for file in files for setter in _changers(file, name)}:
         if any(re.search(rf"(?<!def )\b{setter}\(", text_of(file)) for file in files):
             return False
-    if is_filled and not all(_only_reads(file, name) for file in files):
+    return not with_items or all(_only_reads(file, name) for file in files)
+
+
+@functools.cache
+def _is_constant(module: ModuleType, kind: str, name: str, has_grown: bool) -> bool:
+    if _is_set_again(str(module.__file__), kind, name):
+        return False
+    if has_grown and name.startswith("_") and not _has_setter(str(module.__file__), name):
+        return False
+    start = starts_in(module)[kind, name]
+    is_filled = has_grown and start is not None
+    if not is_left_alone(module, name, is_filled):
         return False
     question = list(map(str, sys.path)), module.__name__, kind, name, start, not has_grown
     command = [sys.executable, "-I", "-c", _IN_FRESH]

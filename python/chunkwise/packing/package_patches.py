@@ -15,7 +15,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from . import package_data
+from . import package_computed, package_data
 from .package_edits import digest_of_source, edits_among, sources_of, recorded_sources
 from .packages import distribution_of, installed, package_of, requirements
 from .support.of_packages import mark_of_member
@@ -132,4 +132,6 @@ def to_compare(packages: set[str], words: frozenset[str], held: set[str]) -> lis
     tops = {name.partition(".")[0] for name in list(sys.modules)}
     reached = {*packages, *(top for top in tops if distribution_of(top) in distributions)}
     edits = _edits(distributions)
-    return [edits, list(_members(reached, words, held)), _unrecorded(reached, edits)]
+    members = [*_members(reached, words, held)]
+    members += [(*place, None, False, True) for place in package_computed.changed_data(reached)]
+    return [edits, members, _unrecorded(reached, edits)]
