@@ -186,10 +186,23 @@ def test_an_enum_whose_mix_in_stores_its_arguments(notebook, stored):
             notebook.compare()
 
 
-@pytest.mark.known_issue("promise-50")
+@pytest.mark.parametrize(
+    "more",
+    [
+        pytest.param(
+            "def twice(self): return 2 * self.legs",
+            marks=[pytest.mark.known_issue("promise-50")] * (sys.version_info[:3] > (3, 11, 2)),
+        ),
+        pytest.param(
+            "def __hash__(self): return self.legs", marks=pytest.mark.known_issue("promise-50")
+        ),
+    ],
+)
 @pytest.mark.bare
-def test_an_enum_whose_mix_in_has_an_init(notebook):
-    notebook.run("class Size:\n    def __init__(self, pairs): self.legs = 2 * pairs")
-    notebook.run("class Animal(Size, enum.Enum):\n    DOG = 2")
-    notebook.run("def job(rows): return Animal.DOG.legs")
+def test_an_enum_whose_mix_in_has_an_init(notebook, more):
+    notebook.run(f"class Size:\n def __init__(self, pairs): self.legs = 2 * pairs\n {more}")
+    notebook.run("class Animal(Size, enum.Enum):\n    DOG = 2; CAT = 2; ANT = 3")
+    notebook.run(
+        "def job(rows): return [(a.legs, a.value.legs, Animal(a.value).name) for a in Animal]"
+    )
     notebook.compare()

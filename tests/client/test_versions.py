@@ -286,11 +286,14 @@ def test_a_url_that_starts_with_four_slashes(notebook, call):
     is_refused_or_right(notebook, call.partition("(")[0])
 
 
-@pytest.mark.known_issue("promise-50")
 @pytest.mark.parametrize(
     "minor, body",
     [
-        (13, "try: return tuple(Point(1)._replace(**{'x': 2}))\n except ValueError: pass"),
+        pytest.param(
+            13,
+            "try: return tuple(Point(1)._replace(**{'x': 2}))\n except ValueError: pass",
+            marks=pytest.mark.known_issue("promise-50"),
+        ),
         (12, "return csv.writer(io.StringIO(), skipinitialspace=True).writerow(['a'])"),
     ],
 )
@@ -301,3 +304,18 @@ def test_a_use_that_differs_only_on_other_data(notebook, minor, body):
     notebook.run("import csv, io\nPoint = collections.namedtuple('Point', 'x')")
     notebook.run(f"def job(rows):\n {body}")
     notebook.compare()
+
+
+@pytest.mark.parametrize("field", ["", None])
+@pytest.mark.bare
+def test_an_empty_field_between_spaces(notebook, field):
+    notebook.run(
+        "import csv, io\ndef job(rows):\n"
+        " writer = csv.writer(out := io.StringIO(), delimiter=' ', skipinitialspace=True)\n"
+        f" return writer.writerow(['a', {field!r}]), out.getvalue()"
+    )
+    if '"' in notebook.module.job([])[1]:
+        with pytest.raises(chunkwise.Refused, match="empty field"):
+            notebook.compare()
+    else:
+        notebook.compare()

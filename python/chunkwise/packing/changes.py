@@ -51,7 +51,7 @@ _OF_PATHS = """with_name|with_stem|with_suffix|with_segments|relative_to|is_rela
 )
 _HINTS = "get_type_hints|__annotations__|fields"
 _REWORKED = "pathlib|ipaddress|NormalDist|array|Random|graphlib|urllib|Fraction"
-_CSV_OPTIONS = "<an odd end of lines>|<skipinitialspace=>|<dialect=>"
+_CSV_OPTIONS = "<an odd end of lines>|<dialect=>"
 _PATTERNS = "compile|search|match|fullmatch|findall|finditer|split|sub|subn|expand"
 
 

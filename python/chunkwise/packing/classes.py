@@ -144,6 +144,8 @@ def hooks_for(kind: type) -> list[tuple[type, str]]:
     """The analyst's methods that Python calls when it makes such a class."""
     hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
     hooks += [(base, "__init__") for base in kind.__mro__[1:] if issubclass(base, enum.Enum)]
+    if members_to_fill(kind):
+        hooks += [(base, "__init__") for base in vars(kind)["_member_type_"].__mro__]
     for meta in inspect.getmro(type(kind)):
         hooks += [(meta, name) for name in ("__new__", "__init__", "__prepare__", "__setattr__")]
     return [(o, name) for o, name in hooks if name in vars(o) and not is_standard(o.__module__)]
@@ -195,7 +197,10 @@ class Outline:
             for name, member in kind.__members__.items():
                 value = member._value_
                 given = _arguments_of(value) if _is_made_by_mix_in(member) else value
-                yield self._assignment(name, given)
+                if given is not value and not given:
+                    yield f"{name} = {self._early(object)}.__new__({self._early(type(value))})"
+                else:
+                    yield self._assignment(name, given)
             return
         if is_named_tuple(kind):
             defaults = dict(zip(reversed(kind._fields), reversed(kind.__new__.__defaults__ or ())))
@@ -254,7 +259,8 @@ def _is_made_by_mix_in(member: Any) -> bool:
 
 
 def _arguments_of(value: Any) -> tuple[Any, ...]:
-    """What makes the value of an enum's member again. Only an `__init__` that stores them shows."""
+    """What makes the value of an enum's member again. Empty if its `__init__` does more than store
+    them, so that the value must be made without it and then filled."""
     mix_in = type(value)
     code = mix_in.__init__.__code__
     names = code.co_varnames[1 : code.co_argcount]
@@ -264,12 +270,21 @@ def _arguments_of(value: Any) -> tuple[Any, ...]:
     else:
         storing = "LOAD_CONST", "LOAD_FAST", "RESUME", "RETURN", "STORE_ATTR", "SWAP"
         stores = all(step.opname.startswith(storing) for step in dis.get_instructions(code))
-    if not stores or not all(hasattr(value, name) for name in names):
+    if stores and all(hasattr(value, name) for name in names):
+        return tuple(getattr(value, name) for name in names)
+    # Python compares and hashes each value as it makes the enum.
+    is_plain = (mix_in.__eq__, mix_in.__hash__) == (object.__eq__, object.__hash__)
+    if not is_plain or hasattr(mix_in, "__slots__"):
         raise Refused(
             f"its members are made by the __init__ of {mix_in.__name__}, and what that was given "
             "is not kept; put __init__ in the enum itself"
         )
-    return tuple(getattr(value, name) for name in names)
+    return ()
+
+
+def members_to_fill(kind: type) -> list[Any]:
+    members = kind.__members__.values() if issubclass(kind, enum.Enum) else ()
+    return [m for m in members if _is_made_by_mix_in(m) and not _arguments_of(m._value_)]
 
 
 def _inherits(kind: type, field: Any) -> bool:

@@ -337,6 +337,10 @@ class Packer:
                     *entry,
                     user=f"{name}.{constant._name_}",
                 )
+        for constant in classes.members_to_fill(kind):
+            self.call(f"{SUPPORT}.assign", kind, "_member_type_", type(constant._value_), user=name)
+            fill = "(lambda member, state: member._value_.__dict__.update(state))"
+            self.call(fill, constant, dict(vars(constant._value_)), user=name)
         if issubclass(kind, enum.Enum) and (aliases := aliases_of(kind)):
             self.call(f"{SUPPORT}.add_aliases", kind, aliases, user=name)
 

@@ -418,6 +418,17 @@ void check_line_breaks(py::handle dialect, py::handle row) {
   }
 }
 
+// Only the client's writer quotes an empty field that a reader would skip.
+void check_empty_fields(py::handle dialect, py::handle row) {
+  if (!py::bool_(dialect.attr("skipinitialspace")) ||
+      !py::str(" ").equal(dialect.attr("delimiter")))
+    return;
+  for (const py::handle field : row) {
+    if (field.is_none() || (PyUnicode_Check(field.ptr()) && PyUnicode_GET_LENGTH(field.ptr()) == 0))
+      refuse("write an empty field between spaces with csv's skipinitialspace");
+  }
+}
+
 // The text that the writer would make of a field, unless it treats the field apart.
 py::object as_written(py::handle dialect, py::handle field) {
   const bool is_bare = PyNumber_Check(field.ptr()) != 0 &&
@@ -446,6 +457,7 @@ void watch_csv_rows() {
         fields.append(as_written(dialect, field));
       }
       check_line_breaks(dialect, fields);
+      check_empty_fields(dialect, fields);
       return checked(real(self, fields.ptr()));
     });
   };
