@@ -9,5 +9,6 @@ can run out before that is decided: 1 of 15 runs still failed, where now none of
 
 **Cost.** Such a job that cannot fit at all starts a third time before it is told. A test demanded the error for a list of 450 MB, which now gets its answer, so it has one of 1.2 GB.
 
-**Still open.** Memory is sampled every 10 ms, so a process can pass the limit meanwhile (`test_a_job_never_has_more_than_its_limit`). No fix was built. The kernel's `RLIMIT_DATA` counts reserved addresses,
-so a tight one would refuse jobs that fit. A count in CPython's allocator would miss packages' own allocations, and the sum over processes. A cgroup for each job would be exact, but needs rights that a node may lack.
+**Still open.** Memory is sampled every 10 ms, so a process can pass the limit meanwhile (`test_a_job_never_has_more_than_its_limit`). The kernel's slack was cut from 128 MiB to 8 as a trial,
+with seven ways of allocating, nine sizes and four runs of each under a limit of 64 MiB. Jobs of 72 MiB then never finished, where 4 of 28 runs had. But chance only moved: one of 60 MiB in small objects and one of 66 MiB of zeros each finished once in four.
+It was not kept, since that limit is for each process, and counts reserved addresses. A count in CPython's allocator would miss packages' own allocations, and the sum over processes. A cgroup for each job would be exact, but needs rights that a node may lack.

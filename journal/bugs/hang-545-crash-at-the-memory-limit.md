@@ -8,6 +8,6 @@
 
 **Fix.** The job's processes have their own `__assert_fail`, which ends them for lack of memory in that case. To check each constructor's caller would leave a remainder.
 
-**Test.** `tests/worker/allocation_test.cpp`. It was not run without the fix, where the assertion aborts.
+**Test.** `tests/worker/allocation_test.cpp`. With the fix undone it fails, as the assertion aborts.
 
 **Cost.** None.

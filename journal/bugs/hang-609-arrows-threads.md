@@ -8,6 +8,6 @@
 
 **Fix.** Those run with `use_threads=False`. A runner refuses the job if Arrow starts a thread for anything else. The built-in Python has no such guard, as its program is also the node.
 
-**Test.** `what Arrow would do in its threads` in `tests/client/package_jobs.txt`, and `test_a_thread_of_arrow_is_refused`.
+**Test.** `what Arrow would do in its threads` in `tests/client/package_jobs.txt`, and `test_a_thread_of_arrow_is_refused`. With the fix undone, the jobs of both hang.
 
 **Cost.** None.

@@ -352,13 +352,17 @@ def test_changed_data_that_only_the_package_names_is_refused(txns, monkeypatch):
 
 
 FEES = """
-import dataclasses, decimal, os, types
+import dataclasses, decimal, os, sys, types
 RATE = 2
 CAP = None
 SKIP = []
 STRICT = True
 FLOOR = decimal.Decimal("0.5") * 2
 ZONE = os.sep * 2
+STEPS = {n: n * n for n in range(3)}
+TOKEN = os.urandom(8).hex()
+PROGRAM = os.path.basename(sys.argv[0])
+tally = dict.fromkeys("ab", 0)
 seen = []
 known = {}
 first = None
@@ -366,13 +370,17 @@ first = None
 class Plan:
     days: int = 30
 plan = Plan()
+PLANS = {"long": Plan(90)}
+usual = dataclasses.replace(plan)
 class Policy:
+    ORDER = min
     def __init__(self, level):
         self.level = level
         self.uses = 0
     def use(self):
         self.uses += 1
 policy = Policy(1)
+policies = [Policy(2)]
 def disable_checks():
     global STRICT
     STRICT = False
@@ -393,8 +401,10 @@ def fee():
     calls, is_ready = calls + 1, True
     first, notes = first or 1, known
     notes[len(notes)] = seen.append(policy.use())
+    counts = tally
+    counts["a"] += policies[0].use() or 1
     settings = CAP, len(SKIP), STRICT, FLOOR, ZONE, plan.days, policy.level, LIMITS.get("pos")
-    return RATE * LIMITS["web"] + options.extra + len(repr(settings))
+    return RATE * LIMITS["web"] + options.extra + len(repr(settings)) + first
 """
 USES_FEES = """
 import chunkwise, fees, sys
@@ -423,8 +433,15 @@ with chunkwise.local(nodes=1, workers=1) as db:
         ("fees.FLOOR *= 10", "fees.FLOOR was changed"),
         ("fees.cap_at(3)", "fees.CAP was changed"),
         ("fees.disable_checks()", "fees.STRICT was changed"),
+        ("fees.ZONE = 'north'", "fees.ZONE was changed"),
+        ("fees.STEPS[1] = 7", "fees.STEPS was changed"),
+        ("fees.STEPS.clear()", "fees.STEPS was changed"),
+        ("fees.PLANS['long'].days = 1", "fees.PLANS was changed"),
+        ("fees.PLANS['new'] = fees.PLANS.pop('long')", "fees.PLANS was changed"),
+        ("fees.usual.days = 1", "fees.usual was changed"),
+        ("fees.Policy.ORDER = max", "fees.Policy.ORDER was changed"),
         pytest.param(
-            "fees.ZONE = 'north'", "True|was changed", marks=pytest.mark.known_issue("wrong-412")
+            "fees.first = 100", "True|was changed", marks=pytest.mark.known_issue("wrong-412")
         ),
     ],
 )
@@ -493,7 +510,6 @@ def test_an_array_that_a_loop_keeps_has_its_base(notebook, made, asked):
     assert outcome(lambda: notebook.table.run(job)) == outcome(lambda: job(notebook.rows))
 
 
-@pytest.mark.known_issue("wrong-499")
 def test_a_small_view_has_its_large_base(txns):
     assert txns.run(lambda rows, view: view.base.size, view=np.zeros(3_000_000)[:9]) == 3_000_000
 
@@ -536,3 +552,20 @@ def test_a_job_that_reads_its_warnings_gets_them_all(txns):
 
     with warnings.catch_warnings(action="always"):
         assert txns.run(job) == (-np.inf, sum(row["id"] % 50 == 0 for row in ROWS))
+
+
+@pytest.mark.known_issue("promise-703")
+def test_any_unseeded_draw_in_c_is_refused(txns):
+    compute = pytest.importorskip("pyarrow.compute")
+    with pytest.raises(chunkwise.Refused, match="unseeded"):
+        txns.run(lambda rows: compute.get_function("random").call([], length=2).to_pylist())
+
+
+@pytest.mark.known_issue("promise-704")
+def test_the_command_line_runs_a_job_with_a_package(tmp_path):
+    (tmp_path / "job.py").write_text("import numpy\ndef job(rows): return int(numpy.ones(3).sum())")
+    with chunkwise.local(nodes=1, workers=1, dir=tmp_path / "cluster") as db:
+        db.create_table("t", {"id": "int"}, "id")
+        command = [find_program(), "run", "job.py:job", "--table=t", "--dir=cluster"]
+        finished = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert finished.stdout == "3\n", finished.stderr

@@ -16,6 +16,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   package_patches.py  what differs from the installed ones, with package_edits.py
   package_data.py  tells their constants, which must be unchanged, from their caches
   package_starts.py  what their data starts as
+  package_computed.py  compares what they compute, through package_leaves.py in a fresh Python
   foreign.py       without an environment, the plain values that stand for NumPy's and pandas'
   foreign_uses.py  decides whether they will do, along the routes of foreign_routes.py
   foreign_list.py  the operations that plain values may take, each with its condition
@@ -150,6 +151,8 @@ def _pack(
     searched = f"{parameters}\n{packer.values.long_lists.end_strings()}"
     caches = lookups.complete(packer)
     packer.values.note_shared_memory()
+    if packer.values.has_left_base() and named.could_see_bases(packer, function):
+        packer.values.repeated.add(package_values.EVERY_BASE)
     if packer.packages and not has_environment:
         raise packages.missing(packer.packages)
     if totals is Totals.AS_WRITTEN and not has_environment:

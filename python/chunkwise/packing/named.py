@@ -25,6 +25,9 @@ _BOOKKEEPING = frozenset(
 _FINDS_GLOBALS = frozenset(["globals", "eval", "exec"])
 _LISTS_MEMBERS = frozenset(["vars", "dir", "__dict__", "getmembers"])
 _FINDS_MODULES = frozenset(["__import__", "import_module"])
+_SHOW_BASES = frozenset(
+    "__array_interface__ as_strided base byte_bounds ctypes may_share_memory strides".split()
+)
 
 
 class _Words:
@@ -66,6 +69,31 @@ def _strings(packer: Packer) -> list[str]:
 
 def words_in_strings(packer: Packer) -> set[str]:
     return set(re.findall(r"[^\W\d]\w*", " ".join(_strings(packer))))
+
+
+def _records_in(tree: ast.AST, table: str) -> set[str]:
+    """The names that are bound only by loops over that parameter."""
+    loops = (n for n in nodes_in(tree) if isinstance(n, ast.For | ast.comprehension))
+    targets = [n.target for n in loops if getattr(n.iter, "id", None) == table]
+    names = [n for n in nodes_in(tree) if isinstance(n, ast.Name) and type(n.ctx) is ast.Store]
+    others = [n.id for n in names if n not in targets]
+    others += [getattr(n, "arg", None) or getattr(n, "name", "") for n in nodes_in(tree)]
+    return {n.id for n in names} - {*others} if others.count(table) == 1 else set()
+
+
+def could_see_bases(packer: Packer, job: Any) -> bool:
+    """Whether it could tell a view from one that has only its own items behind it."""
+    words = set(re.findall(r"\w+", str(getattr(job, "text", ""))))
+    for snippet, scope, _ in packer.sent:
+        words |= snippet.words - {"base"}  # Many a variable and column has that name.
+        if "base" in snippet.words:
+            tables = job.__code__.co_varnames[:1] if scope.functions == [job] else ()
+            records = {name for table in tables for name in _records_in(snippet.tree, table)}
+            found = (n for n in nodes_in(snippet.tree) if isinstance(n, ast.Attribute))
+            words |= {n.attr for n in found if getattr(n.value, "id", "") not in {"self", *records}}
+    if words & {"__getattribute__", "attrgetter", "eval", "exec", "format", "getattr"}:
+        words |= words_in_strings(packer)
+    return not words.isdisjoint(_SHOW_BASES)
 
 
 def _bind(

@@ -9,6 +9,7 @@ import importlib
 import io
 import pickle
 import sys
+import weakref
 from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType
 from typing import Any
@@ -19,8 +20,14 @@ from .sets import unusual_layout
 from .support.members import base_in_package, own_members
 from .support.of_packages import closure, frame_as, seeded_as, set_with_layout
 from .support.package_makers import package_value, with_members
-from .support.package_memory import Detached, SentArrays
-from .support.package_parts import plain_array, recipe_both_ways, recipe_of_array, recipe_of_nan
+from .support.package_memory import Detached, SentArrays, layout_of_array
+from .support.package_parts import (
+    borrowed_by,
+    plain_array,
+    recipe_both_ways,
+    recipe_of_array,
+    recipe_of_nan,
+)
 
 _ATOMS = {type(None), bool, int, str, bytes, tuple, pickle.PickleBuffer}
 _SMALL_BASE_BYTES = 16 << 20
@@ -29,6 +36,9 @@ _OF_SUPPORT = {
     for each in (closure, frame_as, package_value, seeded_as, set_with_layout, with_members)
 }
 _NAMED = ("numpy", "nan"), ("numpy.random.mtrand", "_rand")
+# Among the ids of what is shared, this says that the job could look at any view's base.
+EVERY_BASE = 0
+_lenders: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 
 def name_in_numpy(value: Any) -> tuple[str, str] | None:
@@ -57,25 +67,27 @@ def _has_identity(value: Any, package: str) -> bool:
 
 
 def arrays_to_send(shared: set[int]) -> SentArrays:
-    """A view keeps its strides, on which the bits of a product depend, unless its base is large."""
+    """A view comes with its base, unless that is large and the job cannot tell."""
 
     def base_for(array: Any, root: Any) -> Any:
         is_near = root.nbytes <= max(4 * array.nbytes, _SMALL_BASE_BYTES)
-        return root if is_near or id(root) in shared else None
+        return root if is_near or id(root) in shared or EVERY_BASE in shared else None
 
-    return SentArrays(base_for)
+    return SentArrays(base_for, {id(root): root for key, root in _lenders.items() if key in shared})
 
 
 def shared_roots(arrays: SentArrays, others: Iterable[Any]) -> set[int]:
     """The ids of the arrays that must be sent for their views' sake. `others` are sent too."""
-    numpy = sys.modules.get("numpy")
-    for each in others if numpy else ():
-        if numpy and type(each).__name__ in ("array", "bytearray") and len(each):
-            arrays.note_copy(numpy.frombuffer(each, "u1"))
+    for each in others if "numpy" in sys.modules else ():
+        if type(each).__name__ in ("array", "bytearray"):
+            arrays.note_buffer(each)
     try:
-        return set(arrays.missing_bases())
+        roots = set(arrays.missing_bases())
     except Detached as pair:
         raise Refused(f"a {pair} cannot be sent as it is; send a copy of one") from None
+    # A lender may be shared already, so it gets a mark of its own.
+    _lenders.update(marked := {-id(root): root for root in arrays.lenders.values()})
+    return roots | marked.keys()
 
 
 class _Call:
@@ -161,21 +173,42 @@ class Pickler(pickle.Pickler):
         numpy = sys.modules.get("numpy")
         return self._of_numpy(numpy, part) if numpy else NotImplemented
 
-    def _recipe_of_owner(self, array: Any) -> Any:
+    def _recipe_of_copy(self, array: Any) -> Any:
         """A large one stays out of the pickle, so that the driver copies it only once."""
         if array.nbytes <= _SMALL_BASE_BYTES:
             return recipe_of_array(array)
         order, after = "F" if array.flags.fnc else "C", sum(map(len, self._large))
         self._large.append(array.ravel(order).view("u1"))
         place = object()
-        self._met[id(place)] = _Call(slice, -after - array.nbytes, -after or None), place
-        return "array", array.dtype, array.shape, order, place, array.flags.writeable
+        self._met[id(place)] = (_Call(slice, -after - array.nbytes, -after or None), place)
+        return (
+            "array",
+            array.dtype,
+            array.shape,
+            order,
+            place,
+            array.flags.writeable,
+            *layout_of_array(array),
+        )
+
+    def _of_arrow(self, pyarrow: Any, part: Any) -> Any:
+        """For what uses the memory of an array that is sent too."""
+        if isinstance(part, pyarrow.Buffer):
+            if (items := self._arrays.note_buffer(part, can_borrow=True)) is not None:
+                return pyarrow.py_buffer, (items,)
+        elif type(part) is getattr(sys.modules.get("pandas.arrays"), "ArrowExtensionArray", None):
+            if [*borrowed_by(pyarrow, column := part.__arrow_array__(), self._arrays)]:
+                return package_value, ("arrow_column", column, part.dtype)
+        return None
 
     def _of_numpy(self, numpy: Any, part: Any) -> Any:
         kind: Any = type(part)
-        if kind is numpy.ndarray and part.flags.owndata and part.flags.forc:
-            if not part.dtype.hasobject and part.nbytes:  # Pickle's would be a view of its bytes.
-                return package_value, self._recipe_of_owner(part)
+        if kind is numpy.ndarray and part.itemsize:
+            # Pickle's way lets an object refer back to its array, but keeps no layout.
+            if not part.dtype.hasobject or layout_of_array(part) or not part.flags.writeable:
+                return package_value, self._recipe_of_copy(part)
+        if (pyarrow := sys.modules.get("pyarrow")) and (recipe := self._of_arrow(pyarrow, part)):
+            return recipe
         if isinstance(part, numpy.ndarray) and kind is not numpy.ndarray:
             if kind.__reduce__ is numpy.ndarray.__reduce__ and kind is not numpy.memmap:
                 plain = plain_array(part, self._arrays)

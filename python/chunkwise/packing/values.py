@@ -331,6 +331,9 @@ class ValueWriter:
         if self.pickles:
             self.repeated |= package_values.shared_roots(self._arrays, self._seen.values())
 
+    def has_left_base(self) -> bool:
+        return self._arrays.has_copied_view()
+
     def is_changeable_and_sent(self, value: Any) -> bool:
         return id(value) in self._seen and not isinstance(value, tuple | frozenset)
 

@@ -118,6 +118,10 @@ def root_of(array: Any) -> Any:
 def view_recipe(array: Any) -> Any:
     """A strided array keeps its strides, on which the bits of a product depend."""
     if array.flags.forc:
+        is_open = array.ndim > 1 and 1 in array.shape  # Such an axis may have any stride.
+        if is_open and array.size and array.flags.writeable and array.dtype.kind != "T":
+            if (items := array.copy("A")).strides != array.strides:
+                return np.ndarray, (array.shape, array.dtype, items, 0, array.strides)
         return NotImplemented
     root = root_of(array)
     is_near = root.flags.forc and root.nbytes <= max(16 * array.nbytes, 1 << 20)

@@ -216,7 +216,10 @@ void guard_randomness() {
 
 std::string not_on_the_cluster(const std::string& module) {
   if (has_packages()) return fmt::format("import {}, which its environment lacks", module);
-  return fmt::format("import {}; only the standard library is on the cluster", module);
+  return fmt::format(
+      "import {}; only the standard library is offered, unless the Python client finds the import "
+      "and the cluster has its environment",
+      module);
 }
 
 bool is_standard(const std::string& module) {

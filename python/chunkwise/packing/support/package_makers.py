@@ -14,7 +14,7 @@ from typing import Any
 
 from .members import set_state
 from .of_packages import closure
-from .package_memory import can_view
+from .package_memory import can_view, copy_with_layout
 
 _MAKERS: dict[str, tuple[str, Callable[..., Any]]] = {}
 _GRAPHS = "Graph", "DiGraph", "MultiGraph", "MultiDiGraph"
@@ -101,12 +101,19 @@ def _made_row(numpy: Any, array: Any) -> Any:
 
 @_maker("numpy")
 def _made_array(
-    numpy: Any, dtype: Any, shape: tuple[int, ...], order: str, items: Any, writable: bool = True
+    numpy: Any,
+    dtype: Any,
+    shape: tuple[int, ...],
+    order: str,
+    items: Any,
+    writable: bool = True,
+    *layout: Any,
 ) -> Any:
     dtype = numpy.dtype(dtype)
     if not dtype.hasobject:
         _expect(type(items) in (bytes, memoryview))
-        made = numpy.ndarray(shape, dtype, items, order=order).copy(order)
+        made = numpy.ndarray(shape, dtype, items, order=order)
+        made = made if layout else made.copy(order)
     elif dtype.names:
         made = numpy.zeros(shape, dtype, order)
         for name in dtype.names:
@@ -114,6 +121,8 @@ def _made_array(
     else:
         flat = numpy.fromiter(items, dtype, math.prod(shape))
         made = flat.reshape(shape, order=order).copy(order)
+    if layout:
+        _expect((made := copy_with_layout(made, *layout)) is not None)
     made.setflags(write=writable)
     return made
 
@@ -312,10 +321,17 @@ def _made_arrow_column(pandas: Any, items: Any, dtype: Any) -> Any:
 
 
 @_maker("pyarrow")
-def _made_arrow(pyarrow: Any, stream: bytes, is_type: bool) -> Any:
+def _made_arrow(pyarrow: Any, stream: bytes, is_type: bool, *borrowed: Any) -> Any:
+    """`borrowed` are the numbers of chunks, each with the array whose memory it is to use."""
     # Before 14.0.1 a stream could name a class to unpickle.
     _expect(tuple(map(int, pyarrow.cpp_version_info)) >= (14, 0, 1))
     column = pyarrow.ipc.open_stream(pyarrow.py_buffer(stream)).read_all().column(0)
+    chunks = column.chunks
+    for number, items in borrowed:
+        _expect(items.dtype == "u1")
+        buffers = [chunks[number].buffers()[0], pyarrow.py_buffer(items)]
+        chunks[number] = pyarrow.Array.from_buffers(column.type, len(chunks[number]), buffers)
+    column = pyarrow.chunked_array(chunks, column.type)
     column.validate(full=True)
     return column.type if is_type else column
 

@@ -1,4 +1,5 @@
-"""Arrays that share their memory, which must go on sharing it where they arrive."""
+"""How arrays lie in memory. Those that share it must go on sharing it where they arrive, and each
+keeps its layout, on which the bits of its sums and products depend."""
 
 import heapq
 import sys
@@ -6,6 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 _MOST_COMPARED = 100_000  # Beyond this many pairs, arrays whose bounds meet are taken to overlap.
+_FEW_BYTES = 4096
 
 
 def root_of_array(array: Any) -> Any:
@@ -51,21 +53,92 @@ def _place_in(base: Any, array: Any) -> tuple[Any, ...] | None:
     return place if can_view(*place) else None
 
 
+def _with_narrow_gaps(array: Any) -> tuple[int, ...]:
+    """Strides with the same order, signs, overlaps and gaps, from which NumPy chooses its loops."""
+    size, strides = array.itemsize, list(array.strides)
+    step = new_step = span = new_span = size
+    count = 1
+    for stride, axis in sorted((abs(each), axis) for axis, each in enumerate(strides)):
+        if not stride or array.shape[axis] == 1:
+            continue
+        if stride % step == 0 and stride <= step * count:
+            new_step *= stride // step
+        elif stride < span:
+            return tuple(array.strides)
+        else:
+            whole = -(-max(new_span, new_step * count) // size) * size
+            new_step = whole + size + (0 if array.dtype.hasobject else stride % size)
+        step, count = stride, array.shape[axis]
+        span, new_span = span + step * (count - 1), new_span + new_step * (count - 1)
+        strides[axis] = new_step if strides[axis] > 0 else -new_step
+    return tuple(strides)
+
+
+def layout_of_array(array: Any) -> tuple[Any, ...]:
+    """For `copy_with_layout`. Empty if a plain copy has it."""
+    if array.dtype.kind == "T" or not array.itemsize:
+        return ()
+    if array.flags.owndata:
+        is_usual = array.flags.forc and min(array.shape, default=2) > (array.ndim > 1)
+        return () if is_usual else ("itself", array.strides, 0)
+    strides, (low, high) = array.strides, _bounds_of(array)
+    is_odd = array.dtype.hasobject and any(step % array.itemsize for step in strides)
+    if array.size and (is_odd or high - low > 4 * array.nbytes + _FEW_BYTES):
+        strides = _with_narrow_gaps(array)
+    if array.dtype.hasobject:
+        return "array", tuple(step - step % array.itemsize for step in strides), 0
+    misalignment = array.__array_interface__["data"][0] % array.dtype.alignment
+    return "buffer" if root_of_array(array) is array else "array", strides, misalignment
+
+
+def copy_with_layout(items: Any, owner: str, strides: Any, misalignment: int) -> Any:
+    """None if no array can have that layout."""
+    numpy, dtype, shape, size = (
+        sys.modules["numpy"],
+        items.dtype,
+        items.shape,
+        items.itemsize,
+    )
+    low, high = _reach_of(0, size, shape, strides) if items.size else (0, 0)
+    if dtype.hasobject and (misalignment or owner == "buffer" or any(n % size for n in strides)):
+        return None
+    if owner == "itself":
+        made = numpy.ndarray(shape, dtype, strides=strides)
+    elif dtype.kind == "T":
+        return None
+    else:
+        offset = -(low // size) * size + misalignment
+        count = max(-(-(offset + high) // size), 1)
+        base = bytearray(count * size) if owner == "buffer" else numpy.zeros(count, dtype)
+        made = numpy.ndarray(shape, dtype, base, offset, strides)
+    made[...] = items
+    return made
+
+
 class Detached(Exception):
     """Two arrays share their memory in a way that cannot be rebuilt."""
 
 
 class SentArrays:
     """All those of one job or result. `base_for` an array and its root gives the array that it is
-    to be a view of, or None to send a copy."""
+    to be a view of, or None to send a copy. Arrow does not tell whose memory it uses, so `lenders`
+    has the roots, by id, that an earlier attempt has found by their addresses."""
 
-    def __init__(self, base_for: Callable[[Any, Any], Any]) -> None:
+    def __init__(self, base_for: Callable[[Any, Any], Any], lenders: dict[int, Any]) -> None:
+        self.lenders = lenders
         self._base_for = base_for
         self._copied: dict[int, Any] = {}
+        self._buffers: dict[int, bool] = {}  # Whether each could be rebuilt over an array.
+
+    def _root_for(self, array: Any) -> Any:
+        root = root_of_array(array)
+        lenders = () if root.flags.owndata else self.lenders.values()
+        holders = [each for each in lenders if _place_in(each, root)]
+        return max(holders, key=lambda each: each.nbytes, default=root)
 
     def as_view(self, array: Any) -> tuple[Any, ...] | None:
         """Its recipe, unless it is to be copied."""
-        root = root_of_array(array)
+        root = self._root_for(array)
         base = self._base_for(array, root) if root is not array and array.nbytes else None
         if base is not None and base is not array and (place := _place_in(base, array)):
             return "view", *place, array.flags.writeable
@@ -75,6 +148,22 @@ class SentArrays:
     def note_copy(self, array: Any) -> None:
         if array.nbytes:
             self._copied[id(array)] = array
+
+    def note_buffer(self, buffer: Any, can_borrow: bool = False) -> Any:
+        """For what is no array. Gives the array of bytes to rebuild it over, or None to copy it."""
+        if "numpy" not in sys.modules or not len(buffer):
+            return None
+        array = sys.modules["numpy"].frombuffer(buffer, "u1")
+        if can_borrow and self._root_for(array) is not array:
+            return array
+        if type(buffer).__module__ == "pyarrow.lib":  # Arrow changes none of its arrays.
+            array.setflags(write=False)
+        self._buffers[id(array)] = can_borrow
+        self.note_copy(array)
+        return None
+
+    def has_copied_view(self) -> bool:
+        return any(root_of_array(each) is not each for each in self._copied.values())
 
     def _overlaps(self) -> Iterator[tuple[Any, Any]]:
         open_ones: list[tuple[int, int]] = []
@@ -91,19 +180,26 @@ class SentArrays:
 
     def missing_bases(self) -> dict[int, Any]:
         """For the copies that overlap: what they should be views of, by the id of their root."""
-        groups: dict[int, dict[int, Any]] = {}
+        groups: dict[int, tuple[Any, dict[int, Any]]] = {}
         for pair in self._overlaps():
-            root = root_of_array(pair[0])
-            if root is root_of_array(pair[1]) and all(_place_in(root, each) for each in pair):
-                groups.setdefault(id(root), {}).update({id(each): each for each in pair})
-            elif any(each.flags.writeable for each in pair):
-                raise Detached(f"pair of overlapping arrays of {pair[0].dtype}")
-        return {key: _covering([*arrays.values()]) for key, arrays in groups.items()}
+            root, other = sorted(map(self._root_for, pair), key=self._rank_as_lender, reverse=True)
+            fits = all(_place_in(root, each) and self._buffers.get(id(each), True) for each in pair)
+            if not fits or root is not other:
+                if not any(each.flags.writeable for each in pair):
+                    continue
+                if not fits or id(root) in self._buffers or not _place_in(root, other):
+                    raise Detached(f"pair of overlapping arrays of {root.dtype}")
+                self.lenders[id(root)] = root
+            groups.setdefault(id(root), (root, {}))[1].update({id(each): each for each in pair})
+        return {key: _covering(root, [*parts.values()]) for key, (root, parts) in groups.items()}
+
+    def _rank_as_lender(self, root: Any) -> tuple[bool, bool, int]:
+        return id(root) not in self._buffers, root.flags.owndata, root.nbytes
 
 
-def _covering(arrays: list[Any]) -> Any:
+def _covering(root: Any, arrays: list[Any]) -> Any:
     """The least part of their root that holds them."""
-    root, bounds = root_of_array(arrays[0]), list(map(_bounds_of, arrays))
+    bounds = list(map(_bounds_of, arrays))
     start = _bounds_of(root)[0]
     low, high = min(low for low, _ in bounds) - start, max(high for _, high in bounds) - start
     if high - low == root.nbytes:

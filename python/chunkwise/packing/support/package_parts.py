@@ -15,7 +15,7 @@ from typing import Any
 
 from .members import NOTES, own_members, state_of
 from .package_makers import LOSSES, LOSSES_IN_C, OF_GRAPH_VIEWS, NotMade, package_value
-from .package_memory import Detached, SentArrays, root_of_array
+from .package_memory import Detached, SentArrays, copy_with_layout, layout_of_array, root_of_array
 
 # These are all of a value's bytes or parts, and making the last two would change the originals.
 _WHOLE = {
@@ -60,7 +60,7 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
     if kind in (numpy.matrix, numpy.recarray, numpy.ma.MaskedArray):
         members = dict(vars(value))
         inner = members.pop("_baseclass", numpy.ndarray)
-        return "array_as", kind.__name__, plain_array(value, arrays).view(inner), members
+        return ("array_as", kind.__name__, plain_array(value, arrays).view(inner), members)
     if isinstance(value, numpy.void) and value.dtype.names:  # It is a view of its array.
         return "row", numpy.asarray(value)
     if kind is numpy.busdaycalendar:
@@ -83,7 +83,9 @@ def plain_array(array: Any, arrays: SentArrays) -> Any:
     if root_of_array(array) is not array:
         return plain
     arrays.note_copy(array)
-    (plain := plain.copy("K")).setflags(write=array.flags.writeable)
+    layout = layout_of_array(array)
+    plain = copy_with_layout(plain, *layout) if layout else plain.copy("K")
+    plain.setflags(write=array.flags.writeable)
     return plain
 
 
@@ -129,9 +131,12 @@ def picklings_of_result() -> Iterator[None]:
     """The driver pickles the result at each step, and sends the last. Arrays go as copies until
     some are found to overlap, and views of graphs until their graphs are met."""
     bases: dict[int, Any] = {}
+    lenders: dict[int, Any] = {}
     try:
         for is_last in False, False, True:
-            _Result.arrays = SentArrays(lambda _, root: root if is_last else bases.get(id(root)))
+            _Result.arrays = SentArrays(
+                lambda _, root: root if is_last else bases.get(id(root)), lenders
+            )
             yield
             missing, followed = _Result.arrays.missing_bases(), _views_to_follow()
             if not missing and followed <= _Result.followed:
@@ -160,7 +165,7 @@ def package_recipe(value: Any) -> Any:
     """For a part of a result. None if pickle is to go on as usual."""
     if _Result.refused and type(value).__name__ == "ndarray":
         return package_value, ("refusal", _Result.refused)
-    found = recipe_both_ways(value, _Result.arrays or SentArrays(lambda *_: None))
+    found = recipe_both_ways(value, _Result.arrays or SentArrays(lambda *_: None, {}))
     package = str((value if type(value) is type else type(value)).__module__).partition(".")[0]
     if isinstance(value, types.FunctionType) and value.__module__ in OF_GRAPH_VIEWS:
         cells = [cell.cell_contents for cell in value.__closure__ or ()]
@@ -271,7 +276,15 @@ def recipe_of_array(value: Any) -> Any:
         items = {name: value[name].copy() for name in value.dtype.names}
     else:
         items = list(value.ravel(order))
-    return "array", value.dtype, value.shape, order, items, value.flags.writeable
+    return (
+        "array",
+        value.dtype,
+        value.shape,
+        order,
+        items,
+        value.flags.writeable,
+        *layout_of_array(value),
+    )
 
 
 # The attributes that their constructors take.
@@ -347,7 +360,22 @@ def _of_arrow(pyarrow: Any, value: Any) -> Any:
     table = pyarrow.table([pyarrow.chunked_array([], value) if is_type else value], ["items"])
     with pyarrow.ipc.new_stream(stream := pyarrow.BufferOutputStream(), table.schema) as writer:
         writer.write_table(table)
-    return "arrow", stream.getvalue().to_pybytes(), is_type
+    borrowed = borrowed_by(pyarrow, value, _Result.arrays) if _Result.arrays and not is_type else ()
+    return "arrow", stream.getvalue().to_pybytes(), is_type, *borrowed
+
+
+def borrowed_by(pyarrow: Any, column: Any, arrays: SentArrays) -> Iterator[tuple[int, Any]]:
+    """Its chunks that use the memory of a returned array, which may yet be changed."""
+    is_flat = pyarrow.types.is_primitive(column.type) and str(column.type) not in ("bool", "null")
+    for number, chunk in enumerate(column.chunks):
+        buffers = chunk.buffers()
+        if is_flat and len(chunk):
+            width = column.type.bit_width // 8
+            items = buffers.pop().slice(chunk.offset * width, len(chunk) * width)
+            if (array := arrays.note_buffer(items, can_borrow=True)) is not None:
+                yield number, array
+        for buffer in filter(None, buffers):
+            arrays.note_buffer(buffer)
 
 
 def _of_scipy(scipy: Any, value: Any) -> Any:
@@ -404,7 +432,7 @@ def _of_networkx(networkx: Any, value: Any) -> Any:
         return None
     _Result.graphs[id(value)] = value
     if id(value) not in _Result.followed:
-        return "graph", kind.__name__, _members_of_graph(value), networkx.is_frozen(value)
+        return ("graph", kind.__name__, _members_of_graph(value), networkx.is_frozen(value))
     tables = {n: v for n, v in vars(value).items() if n in ("_node", "_adj", "_succ", "_pred")}
     frozen = networkx.classes.function.frozen
     members = {n: v for n, v in own_members(value).items() if v is not frozen} | tables
