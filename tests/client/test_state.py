@@ -206,3 +206,10 @@ def test_an_enum_whose_mix_in_has_an_init(notebook, more):
         "def job(rows): return [(a.legs, a.value.legs, Animal(a.value).name) for a in Animal]"
     )
     notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-705")
+@pytest.mark.bare
+def test_a_guarded_function_has_its_docstring(notebook):
+    notebook.run("def job(rows): return vars.__doc__")
+    notebook.compare()
