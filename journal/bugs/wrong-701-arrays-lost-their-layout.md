@@ -12,3 +12,4 @@ Exact strides for all were rejected, as each of a matrix's columns would take th
 **Test.** `tests/client/test_array_memory.py`, with twelve generated views in both directions.
 
 **Cost.** A lone view with gaps takes up to four times its size where it arrives. A loop that uses a sent one no longer splits if it is read-only or holds no numbers, as was already so with a small base.
+Twice in turn, a result of 30,000 views took 1.2 and 0.9 s, where 0.4 took 0.4 and 0.3.

@@ -1,6 +1,6 @@
 # wrong-705: Guarded functions have other docstrings
 
-**Found by** a developer (a model), in 53 expressions sent from Python 3.13 to a cluster without it. Of the others, 32 were right, and 20 refused or failed otherwise. **Still open.**
+**Found by** a developer (a model), in 53 expressions sent from Python 3.13 to a cluster without it. Of the others, 32 were right, and 20 refused. **Still open.**
 
 **How it shows.** `vars.__doc__` is a signature in a job. So is `sum.__doc__` for a newer client.
 

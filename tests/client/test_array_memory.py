@@ -97,7 +97,13 @@ def borrowers():
 
     array = np.arange(8.0)
     column = pa.chunked_array([[0.5], pa.array(array, mask=array == 3)[1:5]])
-    return array, column, pd.Series(pd.arrays.ArrowExtensionArray(pa.array(array[2:])))
+    codes = pa.DictionaryArray.from_arrays(pa.array(array.view("i4")[4:5]), ["a"])
+    return (
+        array,
+        column,
+        pd.Series(pd.arrays.ArrowExtensionArray(codes)),
+        pd.Series(pd.arrays.ArrowExtensionArray(pa.array(array[2:]))),
+    )
 
 
 def after_a_change(array, *others):

@@ -1,6 +1,6 @@
 """Finds changes to the data that a package computes as it is imported, or that holds objects.
 
-Its source does not tell how that starts, so a fresh interpreter does, on this very machine. What two
+Its source does not tell how that starts, so a fresh interpreter does, on this machine. What two
 such disagree on, or what the package changes by itself, is no setting.
 """
 

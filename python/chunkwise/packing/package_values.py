@@ -21,13 +21,7 @@ from .support.members import base_in_package, own_members
 from .support.of_packages import closure, frame_as, seeded_as, set_with_layout
 from .support.package_makers import package_value, with_members
 from .support.package_memory import Detached, SentArrays, layout_of_array
-from .support.package_parts import (
-    borrowed_by,
-    plain_array,
-    recipe_both_ways,
-    recipe_of_array,
-    recipe_of_nan,
-)
+from .support.package_parts import plain_array, recipe_both_ways, recipe_of_array, recipe_of_nan
 
 _ATOMS = {type(None), bool, int, str, bytes, tuple, pickle.PickleBuffer}
 _SMALL_BASE_BYTES = 16 << 20
@@ -197,7 +191,9 @@ class Pickler(pickle.Pickler):
             if (items := self._arrays.note_buffer(part, can_borrow=True)) is not None:
                 return pyarrow.py_buffer, (items,)
         elif type(part) is getattr(sys.modules.get("pandas.arrays"), "ArrowExtensionArray", None):
-            if [*borrowed_by(pyarrow, column := part.__arrow_array__(), self._arrays)]:
+            column = part.__arrow_array__()  # pandas would pickle a copy.
+            buffers = (buffer for chunk in column.chunks for buffer in chunk.buffers())
+            if any(self._of_arrow(pyarrow, buffer) for buffer in buffers):
                 return package_value, ("arrow_column", column, part.dtype)
         return None
 

@@ -329,8 +329,12 @@ def _made_arrow(pyarrow: Any, stream: bytes, is_type: bool, *borrowed: Any) -> A
     chunks = column.chunks
     for number, items in borrowed:
         _expect(items.dtype == "u1")
-        buffers = [chunks[number].buffers()[0], pyarrow.py_buffer(items)]
-        chunks[number] = pyarrow.Array.from_buffers(column.type, len(chunks[number]), buffers)
+        chunk = chunks[number]
+        parts = column.type, len(chunk), [chunk.buffers()[0], pyarrow.py_buffer(items)]
+        if isinstance(chunk, pyarrow.DictionaryArray):
+            chunks[number] = chunk.from_buffers(*parts, chunk.dictionary)
+        else:
+            chunks[number] = chunk.from_buffers(*parts)
     column = pyarrow.chunked_array(chunks, column.type)
     column.validate(full=True)
     return column.type if is_type else column

@@ -360,17 +360,18 @@ def _of_arrow(pyarrow: Any, value: Any) -> Any:
     table = pyarrow.table([pyarrow.chunked_array([], value) if is_type else value], ["items"])
     with pyarrow.ipc.new_stream(stream := pyarrow.BufferOutputStream(), table.schema) as writer:
         writer.write_table(table)
-    borrowed = borrowed_by(pyarrow, value, _Result.arrays) if _Result.arrays and not is_type else ()
+    borrowed = (
+        _borrowed_by(pyarrow, value, _Result.arrays) if _Result.arrays and not is_type else ()
+    )
     return "arrow", stream.getvalue().to_pybytes(), is_type, *borrowed
 
 
-def borrowed_by(pyarrow: Any, column: Any, arrays: SentArrays) -> Iterator[tuple[int, Any]]:
+def _borrowed_by(pyarrow: Any, column: Any, arrays: SentArrays) -> Iterator[tuple[int, Any]]:
     """Its chunks that use the memory of a returned array, which may yet be changed."""
-    is_flat = pyarrow.types.is_primitive(column.type) and str(column.type) not in ("bool", "null")
     for number, chunk in enumerate(column.chunks):
-        buffers = chunk.buffers()
-        if is_flat and len(chunk):
-            width = column.type.bit_width // 8
+        buffers, kind = chunk.buffers(), getattr(chunk.type, "index_type", chunk.type)
+        if pyarrow.types.is_primitive(kind) and str(kind) not in ("bool", "null") and len(chunk):
+            width = kind.bit_width // 8
             items = buffers.pop().slice(chunk.offset * width, len(chunk) * width)
             if (array := arrays.note_buffer(items, can_borrow=True)) is not None:
                 yield number, array
