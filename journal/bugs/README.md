@@ -643,3 +643,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-691: A removal on a full volume took the pages of a backup that then succeeded](loss-691-room-made-from-a-live-backup.md)
 - [wrong-720: A local dataclass's fields came back as their names](wrong-720-fields-came-back-as-their-names.md)
 - [wrong-721: `operator.iadd` of a list and a table left the list unchanged](wrong-721-iadd-of-a-table-was-lost.md)
+- [promise-703: A package seeds itself in C unseen](promise-703-a-package-seeds-itself-in-c.md)
+- [promise-704: The command line gets no environment](promise-704-the-command-line-gets-no-environment.md)
+- [wrong-700: Arrow's arrays lost the memory that they shared](wrong-700-arrow-lost-the-memory-that-it-shared.md)
+- [wrong-701: Arrays lost their layout, and sums their last bits](wrong-701-arrays-lost-their-layout.md)
+- [wrong-702: A view that travels without its base has another](wrong-702-a-view-without-its-base.md)
+- [wrong-705: Guarded functions have other docstrings](wrong-705-guarded-functions-have-other-docstrings.md)

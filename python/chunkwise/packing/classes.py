@@ -261,7 +261,7 @@ def _is_made_by_mix_in(member: Any) -> bool:
 def _arguments_of(value: Any) -> tuple[Any, ...]:
     """What makes the value of an enum's member again. Empty if its `__init__` does more than store
     them, so that the value must be made without it and then filled."""
-    mix_in = type(value)
+    mix_in: Any = type(value)
     code = mix_in.__init__.__code__
     names = code.co_varnames[1 : code.co_argcount]
     if is_generated(mix_in.__init__):

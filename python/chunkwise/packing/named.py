@@ -77,7 +77,7 @@ def _records_in(tree: ast.AST, table: str) -> set[str]:
     targets = [n.target for n in loops if getattr(n.iter, "id", None) == table]
     names = [n for n in nodes_in(tree) if isinstance(n, ast.Name) and type(n.ctx) is ast.Store]
     others = [n.id for n in names if n not in targets]
-    others += [getattr(n, "arg", None) or getattr(n, "name", "") for n in nodes_in(tree)]
+    others += [str(getattr(n, "arg", "") or getattr(n, "name", "")) for n in nodes_in(tree)]
     return {n.id for n in names} - {*others} if others.count(table) == 1 else set()
 
 

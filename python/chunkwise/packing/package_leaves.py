@@ -37,6 +37,7 @@ def _label(value: Any) -> str:
 
 def _parts(value: Any, package: str) -> Iterator[tuple[str, Any]]:
     kind = type(value)
+    base: Any
     for base in dict, frozenset, list, set, tuple:
         if issubclass(kind, base):
             size = base.__len__(value)

@@ -134,7 +134,7 @@ class SentArrays:
         root = root_of_array(array)
         lenders = () if root.flags.owndata else self.lenders.values()
         holders = [each for each in lenders if _place_in(each, root)]
-        return max(holders, key=lambda each: each.nbytes, default=root)
+        return max(holders, key=self._rank_as_lender, default=root)
 
     def as_view(self, array: Any) -> tuple[Any, ...] | None:
         """Its recipe, unless it is to be copied."""

@@ -375,8 +375,8 @@ def _borrowed_by(pyarrow: Any, column: Any, arrays: SentArrays) -> Iterator[tupl
             items = buffers.pop().slice(chunk.offset * width, len(chunk) * width)
             if (array := arrays.note_buffer(items, can_borrow=True)) is not None:
                 yield number, array
-        for buffer in filter(None, buffers):
-            arrays.note_buffer(buffer)
+        for buffer in buffers:
+            arrays.note_buffer(buffer or b"")
 
 
 def _of_scipy(scipy: Any, value: Any) -> Any:
