@@ -22,4 +22,7 @@ A verdict from the plan was tried for the first cause: `partly` if a sink keeps 
 `partly` at 2,000 records as at 200,000, and none of the 600 unseen jobs changed. A plain list stayed `parallel`, rightly: a real cluster holds it at any large size, which the test's runner does not.
 It was not kept, because seven tests of the language and of outputs ask for `parallel` of loops that print or keep something for each record, and it leaves the second cause as it is.
 
+A fourth attempt asked the forecaster at the first repair of up to three pieces, and said `partly` if no rule explained the carry and a third of the records had waited. No written case changed, but neither did
+the open test of the digest. Why was not traced, and it was not kept.
+
 So no verdict tried so far satisfies both the two open tests and those that ask for `parallel` on small tables. A fix has to begin by deciding, for each of the latter, what it gets on a large table.

@@ -59,7 +59,8 @@ def small_view(seed):
 
 def figures(view):
     sums = [view.sum(axis) for axis in (None, *range(view.ndim))]
-    return view.tolist(), sums, view @ np.ones(view.shape[-1]), str(view.flags)
+    corner = view[(slice(40),) * view.ndim]  # Too small for BLAS to use threads here.
+    return view.tolist(), sums, corner @ np.ones(corner.shape[-1]), str(view.flags)
 
 
 @pytest.mark.parametrize("seed", range(12))

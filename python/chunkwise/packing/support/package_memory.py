@@ -8,6 +8,7 @@ from typing import Any
 
 _MOST_COMPARED = 100_000  # Beyond this many pairs, arrays whose bounds meet are taken to overlap.
 _FEW_BYTES = 4096
+_ALIGNMENT = 16  # Of all that malloc gives.
 
 
 def root_of_array(array: Any) -> Any:
@@ -87,7 +88,7 @@ def layout_of_array(array: Any) -> tuple[Any, ...]:
         strides = _with_narrow_gaps(array)
     if array.dtype.hasobject:
         return "array", tuple(step - step % array.itemsize for step in strides), 0
-    misalignment = array.__array_interface__["data"][0] % array.dtype.alignment
+    misalignment = array.__array_interface__["data"][0] % _ALIGNMENT
     return "buffer" if root_of_array(array) is array else "array", strides, misalignment
 
 
