@@ -11,6 +11,7 @@ namespace chunkwise {
 namespace {
 
 constexpr uint64_t kPieceBytes = 256 << 10;
+constexpr size_t kPartsInOneTurn = 4096;
 constexpr size_t kMostDisownedAtOnce = 4096;
 // During a bulk load every node has one for the leader, who then looks through all live chunks.
 constexpr size_t kQuestionsEachSecond = 32;
@@ -392,11 +393,12 @@ Task<bool> ChunkHolder::verify(ChunkId id, SegmentPtr part) {
 // the log is asked about them.
 Task<> ChunkHolder::drop_parts() {
   const Time asked = env_.now();
-  const std::map<ChunkId, Part> before = parts_;
+  const std::vector<std::pair<ChunkId, Part>> before(parts_.begin(), parts_.end());
   const auto ids = std::views::keys(before);
   const LogReply reply = co_await ask_which_are_needed({ids.begin(), ids.end()});
   const auto needed = decode<AskNeededParts::Answer>(reply.bytes);
-  for (const auto& [id, part] : before) {
+  for (size_t seen = 0; const auto& [id, part] : before) {
+    if (++seen % kPartsInOneTurn == 0) co_await env_.yield();
     if (needed.contains(id)) {
       parts_.at(id).seen_in_log = true;
     } else if (part.seen_in_log || part.expiry < reply.stamp.epoch) {

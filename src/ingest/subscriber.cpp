@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <numeric>
+
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "ingest/offload.h"
@@ -16,6 +18,72 @@ constexpr Duration kLongestUsualWait = 300ms;
 constexpr Duration kTimeToCatchUpEpoch = 3ms;
 // Without relays, each pull costs the log's leader two messages.
 constexpr Duration kDirectGapPerNode = 400us;
+constexpr size_t kPartsInOneTurn = 4096;
+
+// Indexes of a delivery's writes.
+struct DealtWrites {
+  struct ForRange {
+    TableId table;
+    KeyInterval keys;
+    std::vector<size_t> parts;
+  };
+  std::map<RangeId, ForRange> ranges;
+  std::vector<size_t> for_all;
+};
+
+enum class Taking : uint8_t { kInside, kOutside };
+
+KeySet complement_of(const KeySet& keys) {
+  std::vector<KeyInterval> gaps(1);
+  for (const KeyInterval& interval : keys.intervals()) {
+    gaps.back().end = interval.begin;
+    if (interval.end) gaps.push_back({*interval.end});
+  }
+  return KeySet(std::move(gaps));
+}
+
+TableKeys part_of(const TableKeys& keys, const TableKeys& other, Taking side) {
+  TableKeys::Intervals found;
+  for (const auto& [table, all] : keys.tables()) {
+    const KeySet part =
+        all.intersect(side == Taking::kInside ? other.of(table) : complement_of(other.of(table)));
+    if (!part.empty()) std::ranges::copy(part.intervals(), std::back_inserter(found[table]));
+  }
+  return TableKeys(std::move(found));
+}
+
+DealtWrites undealt(const Delivery& delivery) {
+  DealtWrites all{.for_all = std::vector<size_t>(delivery.writes.size())};
+  std::iota(all.for_all.begin(), all.for_all.end(), 0);
+  return all;
+}
+
+Task<DealtWrites> deal_to_ranges(Env& env, const ClusterView& view, const Delivery& delivery) {
+  // Replicas may get ahead of the view only if it knows their tables as they then are.
+  if (delivery.writes.size() <= kPartsInOneTurn ||
+      std::min(delivery.horizon.last_table_change, delivery.horizon.epoch) > view.epoch()) {
+    co_return undealt(delivery);
+  }
+  DealtWrites dealt;
+  const Layout& layout = view.layout();
+  const Epoch version = layout.version();
+  for (size_t index = 0; index < delivery.writes.size(); ++index) {
+    if (index % kPartsInOneTurn == 0) co_await env.yield();
+    if (layout.version() != version) co_return undealt(delivery);
+    const auto* part = std::get_if<CommittedChunk>(&delivery.writes[index].content);
+    if (part == nullptr || part->info.kind != ChunkKind::kLoadPart) {
+      dealt.for_all.push_back(index);
+      continue;
+    }
+    const auto& [table, bounds] = *part->info.bounds.begin();
+    const std::vector<const Range*> ranges = layout.ranges_in(table, bounds);
+    if (ranges.empty()) dealt.for_all.push_back(index);
+    for (const Range* range : ranges) {
+      dealt.ranges.try_emplace(range->id, table, range->keys).first->second.parts.push_back(index);
+    }
+  }
+  co_return dealt;
+}
 
 ColumnSet columns_needed(const View& view) {
   if (!view.only) return ColumnSet().set();
@@ -103,7 +171,7 @@ Task<> Subscriber::follow_once() {
   if (!arrival.delivery) co_return;
   if (arrival.direct) ++direct_deliveries_;
   const Delivery& delivery = *arrival.delivery;
-  apply(position, delivery);
+  co_await apply(position, delivery);
   if (delivery.horizon.epoch > position.complete) {
     node_.holder.note_epochs(position.complete, delivery.horizon.epoch,
                              delivery.held_by(node_.view.self()));
@@ -253,7 +321,7 @@ Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_pa
   node_.host.follow_view();
   CW_PROBE("ingest.caught_up_from_intake");
   ++direct_deliveries_;
-  apply(position, delivery);
+  co_await apply(position, delivery);
   for (const DeliveredWrite& write : delivery.writes) {
     const auto* chunk = std::get_if<CommittedChunk>(&write.content);
     if (chunk != nullptr && fetch_parts && node_.holder.load_part(chunk->info.id) == nullptr) {
@@ -263,10 +331,42 @@ Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_pa
   co_return delivery.horizon.epoch;
 }
 
-void Subscriber::apply(const Position& position, const Delivery& delivery) {
+// A replica that is made meanwhile from the ranges of two turns gets neither, and catches up later.
+Task<> Subscriber::apply(const Position& position, const Delivery& delivery) {
+  for (size_t noted = 0; const ChunkRef& chunk : delivery.held_by(node_.view.self())) {
+    if (++noted % kPartsInOneTurn == 0) co_await env_.yield();
+    node_.holder.note_commit(chunk);
+  }
+  const DealtWrites dealt = co_await deal_to_ranges(env_, node_.view, delivery);
+  if (dealt.ranges.empty()) co_return apply_at_once(position, delivery, dealt.for_all);
+  CW_PROBE("ingest.parts_adopted_in_turns");
+  TableKeys done;
+  for (auto next = dealt.ranges.begin(); next != dealt.ranges.end(); co_await env_.yield()) {
+    TableKeys::Intervals keys;
+    std::vector<size_t> writes;
+    for (; next != dealt.ranges.end() && writes.size() < kPartsInOneTurn; ++next) {
+      const auto& [table, range, parts] = next->second;
+      keys[table].push_back(range);
+      std::ranges::copy(parts, std::back_inserter(writes));
+    }
+    std::ranges::copy(dealt.for_all, std::back_inserter(writes));
+    std::ranges::sort(writes);
+    writes.erase(std::ranges::unique(writes).begin(), writes.end());
+    const TableKeys some(std::move(keys));
+    apply_at_once({part_of(position.keys, some, Taking::kInside), position.complete}, delivery,
+                  writes);
+    done = done.unite(some);
+  }
+  apply_at_once({part_of(position.keys, done, Taking::kOutside), position.complete}, delivery,
+                dealt.for_all);
+}
+
+void Subscriber::apply_at_once(const Position& position, const Delivery& delivery,
+                               std::span<const size_t> writes) {
   std::map<TableId, std::vector<Change>> changes;
   std::vector<ReplicaHost::Gap> gaps;
-  for (const DeliveredWrite& write : delivery.writes) {
+  for (const size_t index : writes) {
+    const DeliveredWrite& write = delivery.writes[index];
     if (const auto* slice = std::get_if<TableBatch>(&write.content)) {
       changes[slice->table].push_back({write.epoch, node_.store.count(slice->batch)});
       continue;
@@ -300,9 +400,6 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
     }
   }
   node_.host.apply(position.keys, position.complete, delivery.horizon.epoch, changes, gaps);
-  for (const ChunkRef& chunk : delivery.held_by(node_.view.self())) {
-    node_.holder.note_commit(chunk);
-  }
 }
 
 bool Subscriber::lacks_memory() const {

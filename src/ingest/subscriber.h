@@ -57,7 +57,11 @@ class Subscriber {
   Task<> catch_up_forever();
   Task<Epoch> catch_up(Position position, Epoch through, bool fetch_parts);
   Task<> obtain_parts(const Delivery& delivery);
-  void apply(const Position& position, const Delivery& delivery);
+  // Thousands of parts take several turns, a few whole ranges in each.
+  Task<> apply(const Position& position, const Delivery& delivery);
+  // `writes` are the rising indexes of at least those that touch the position's keys.
+  void apply_at_once(const Position& position, const Delivery& delivery,
+                     std::span<const size_t> writes);
   bool lacks_memory() const;
   Task<> wait_for_flush();
 

@@ -23,6 +23,7 @@ constexpr double kStepsPerNode = 64;
 constexpr double kLeastStepsPerRange = 8;
 // A catalog of this many is built in another turn of the event loop than the plan that needs it.
 constexpr size_t kManyRanges = 1000;
+constexpr size_t kRangesForAnotherThread = 20'000;
 // While ranges move, the layout changes many times a second. A catalog is kept for about fifty
 // times as long as it takes to build.
 constexpr size_t kRangesWorthKeeping = 256;
@@ -96,7 +97,11 @@ void CellCatalog::follow_layout() {
   order_ = std::move(order);
   std::map<RangeId, Known> known;
   for (const auto& [id, version] : order_) {
-    known[id] = std::move(known_[id]);
+    if (auto old = known_.extract(id)) {
+      known.insert(known.end(), std::move(old));
+    } else {
+      known.try_emplace(known.end(), id);
+    }
   }
   known_ = std::move(known);
   catalog_.reset();
@@ -138,8 +143,17 @@ Task<> CellCatalog::prepare(Epoch snapshot) {
   if (std::exchange(has_new_outlines_, false)) catalog_.reset();
   if (catalog_ || order_.size() < kManyRanges) co_return;
   co_await context_.env.yield();
-  get();
-  co_await context_.env.yield();
+  follow_layout();
+  if (catalog_ || order_.size() < kRangesForAnotherThread) {
+    get();
+    co_return co_await context_.env.yield();
+  }
+  const auto order = order_;
+  catalog::Catalog built = co_await context_.env.offload(
+      [all = chunks()]() mutable { return catalog::Catalog(std::move(all)); });
+  if (catalog_ || order != order_) co_return;
+  catalog_.emplace(std::move(built));
+  built_ = context_.env.now();
 }
 
 Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRanges request) {
@@ -160,7 +174,15 @@ Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRang
 
 // A small or new cell may be the home of few ranges, or of none.
 uint64_t CellCatalog::estimate_records() {
-  const double here = get().root().cost;
+  if (!is_recent()) follow_layout();
+  double here = 0;
+  if (catalog_ || order_.size() < kRangesForAnotherThread) {
+    here = get().root().cost;
+  } else {
+    for (const auto& [id, known] : known_) {
+      here += known.outline.empty() ? kCostOfUnknownRange : cost_of(known.outline);
+    }
+  }
   const auto ranges = static_cast<double>(context_.view.layout().count_in(table_));
   return static_cast<uint64_t>(order_.empty()
                                    ? kCostOfUnknownRange * ranges
@@ -171,6 +193,10 @@ const catalog::Catalog& CellCatalog::get(bool must_be_current) {
   if (must_be_current || !is_recent()) follow_layout();
   if (catalog_) return *catalog_;
   built_ = context_.env.now();
+  return catalog_.emplace(chunks());
+}
+
+std::vector<catalog::Chunk> CellCatalog::chunks() {
   std::vector<catalog::Chunk> chunks;
   double total = 0;
   std::set<NodeId> nodes;
@@ -194,7 +220,7 @@ const catalog::Catalog& CellCatalog::get(bool must_be_current) {
       add_outlined(chunks, std::move(chunk), coarsened(outline, step));
     }
   }
-  return catalog_.emplace(std::move(chunks));
+  return chunks;
 }
 
 }  // namespace chunkwise::jobs

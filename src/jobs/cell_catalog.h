@@ -31,6 +31,7 @@ class CellCatalog {
 
   bool is_recent() const;
   void follow_layout();
+  std::vector<catalog::Chunk> chunks();
   Task<> fetch(NodeId node, std::vector<RangeId> ranges, DescribeRanges request);
 
   Context& context_;

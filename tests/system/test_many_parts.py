@@ -10,6 +10,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from ledgers import probe
 from local_cluster import LocalCluster, wait_until
 
 pytestmark = pytest.mark.bursts(checks_its_own_stalls=True)
@@ -68,6 +69,22 @@ def test_parts_beyond_a_few_thousand_are_not_kept_mapped_and_are_read_all_the_sa
     assert table.run(total) == sum(range(RANGES * pages))
     assert [record.id for record in table.scan()] == list(range(RANGES * pages))
     assert cluster.metrics(0)["longest_stall_seconds"] < 1
+
+
+def test_parts_that_are_adopted_over_several_turns_keep_their_place_among_writes(cluster):
+    pages = 20
+    table = stage_parts(cluster, pages)
+    everything = range(RANGES * pages)
+    before = table.delete(list(everything[::7])).snapshot
+    post(cluster, f"commit?load=7&pages={pages}")
+    table.delete(list(everything[::3]))
+    expected = [number for number in everything if number % 3]
+    assert [record.id for record in table.scan()] == expected
+    assert probe(cluster, "ingest.parts_adopted_in_turns") > 0
+    cluster.kill(0)  # Unless it has flushed, it gets all three in one delivery.
+    cluster.up()
+    assert [record.id for record in table.scan()] == expected
+    assert not list(table.scan(snapshot=before))
 
 
 @pytest.mark.known_issue("hang-6", race=True)
