@@ -649,3 +649,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-701: Arrays lost their layout, and sums their last bits](wrong-701-arrays-lost-their-layout.md)
 - [wrong-702: A view that travels without its base has another](wrong-702-a-view-without-its-base.md)
 - [wrong-705: Guarded functions have other docstrings](wrong-705-guarded-functions-have-other-docstrings.md)
+- [hang-670: Small nodes refused loads and tables that they can hold](hang-670-small-nodes-refused-what-fits.md)
+- [hang-671: A load's leftover parts stopped its user's writes and deletes](hang-671-staged-parts-stopped-plain-writes.md)
+- [hang-672: Administrators' changes, grants and tags could swell the log's history](hang-672-changes-that-nothing-paced.md)
+- [hang-673: A hundred small loads ended a node's maintenance](hang-673-small-loads-ended-a-maintenance.md)
+- [hang-676: Large pages beside many staged parts pass the smallest nodes' memory](hang-676-large-pages-beside-staged-parts.md)
+- [hole-675: Tables from a backup of 0.4 count for nobody](hole-675-tables-from-older-backups.md)

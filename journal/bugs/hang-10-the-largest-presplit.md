@@ -43,3 +43,7 @@ A later profile, with stacks, of one job and a drop on a very busy machine shows
 `prepare` means to give the catalog a turn of its own, but a starting driver asks for `rough_size`, which builds it at once. Mending that would only move the 78 ms.
 The catalog would have to be built on another thread, so every caller of `get` would have to wait for it, and cope with a layout that has changed meanwhile. That was not tried.
 [Presplits that run at once](hang-10-presplits-at-once.md) now share their limit.
+
+**The catalog on another thread.** From 20,000 ranges on, `rough_size` adds up the ranges' costs without a catalog, and `prepare` has the tree built elsewhere. It drops that if the ranges have changed meanwhile.
+The longest turn of a job on 100,000 ranges fell from 96 to 51 ms, in one profiled run of each. Listing the ranges is nearly all of that. The drop is unchanged, at 89 ms. Its longest stretch, of 68 ms, is in the view and the replicas.
+Those two were not put in separate turns, as other tasks would meet replicas of a table that the view lacks.

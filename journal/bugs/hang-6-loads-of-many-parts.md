@@ -32,3 +32,13 @@ The first alone is over the limit, and spreading it over turns would put a half-
 A third profile, on a very busy machine, had a longest turn of 0.16 s. About 27 ms of it were in `ChunkHolder::load_part` and 37 in `note_commit`, which look up each part's id in a map.
 Other maps, or noting commits in slices, could save at most those, and leave 0.1 s. The leader's answer to `AskNeededParts` and `drop_parts` also take tens of milliseconds each
 while the parts are only staged. So even a commit in slices would leave little to spare under 50 ms. Nothing was changed.
+
+## Whole ranges in each turn
+
+No replica need hold half an epoch: replicas already move on one by one when they catch up. So a delivery of over 4,096 parts is now dealt to its ranges in slices, and each turn gives a few ranges all of theirs.
+The longest turn fell from 160 to 57 ms, in one profiled run of each. With a slice of one part, all simulated tests of ingest and balancing passed. The commit was not timed.
+
+Test: `test_parts_that_are_adopted_over_several_turns_keep_their_place_among_writes`.
+
+**It is still open.** The leader's answer to `AskNeededParts` takes 46 ms, the manifest 43, the check for vanished files 34 and the log's commit 30, and two can fall in one turn.
+A delivery that also brings a new column or a purge is still applied at once.

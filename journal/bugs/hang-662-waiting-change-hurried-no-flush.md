@@ -9,3 +9,7 @@ Found by an independent tester (a model). With `flush_interval=2min` on nodes of
 **Cost.** Up to one flush a second while that lasts. Speed was not timed.
 
 **Test.** `test_a_waiting_change_hurries_the_flush`. The test of hang-556 relied on this bug to hold the trim back, and now stops a node instead.
+
+**The remainder.** The leader now names the epoch to flush in its word on the cluster's health, once changes or parts pass 4 MiB. So every node does, whatever its size and whoever has tables.
+Having each node count for itself was tried first, and left out one that had just restarted.
+Tests: `test_large_nodes_flush_for_changes_that_wait_on_a_small_one` and `test_the_changes_of_a_user_with_no_table_left_hurry_the_flush`.

@@ -1,11 +1,13 @@
 """Staged parts stay within a small node's memory, and ordinary loads still get their room."""
 
 import itertools
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from ledgers import FIXED_RANGES, probe
 from test_http import Api
+from test_node_memory import staying_within_budget
 
 pytestmark = pytest.mark.bursts
 
@@ -98,3 +100,14 @@ def test_stray_parts_stop_no_plain_write_or_delete(start_cluster):
     assert "recent loads into" in bob.stage("own", 1, itertools.repeat(0, 40))
     assert bob.send("/own/write", PAGE[:1]) == "ok"
     assert bob.send("/own/delete", [[PAGE[0]["k"]]]) == "ok"
+
+
+@pytest.mark.bursts(checks_its_own_stalls=True)
+@pytest.mark.known_issue("hang-676", race=True, raises=AssertionError)
+def test_large_pages_beside_many_staged_parts_stay_within_the_budget(start_cluster):
+    cluster = small_node(start_cluster)
+    table = cluster.connect().create_table("t", {"k": "str"}, "k")
+    rows = ({"k": os.urandom(500).hex()} for _ in itertools.count())
+    table.presplit(list(itertools.islice(rows, 960)), 1 << 60)
+    with staying_within_budget(cluster, 256):
+        table.load(itertools.islice(rows, 200_000))

@@ -107,3 +107,12 @@ def test_replaying_a_stored_log_leaves_every_range_with_its_holders(stored, tmp_
             assert [record.id for record in db.table(name).scan()] == list(ids)
         wait_until(lambda: cluster.status()["ranges_short_of_copies"] == 0, what="three copies")
         assert segments(folder) == segments(stored)
+
+
+@pytest.mark.known_issue("hole-675", raises=AssertionError)
+def test_a_table_from_a_backup_of_0_4_counts_for_its_maker(start_cluster):
+    """Release 0.4 saved one empty table, `own`, that the user ann had made."""
+    cluster = start_cluster(1, node_memory_bytes="256M")
+    cluster.command("restore", Path(__file__).parent / "stored_backups/0.4-a-users-table")
+    with closing((api := Api(cluster)).connection):
+        assert [table["creator"] for table in api.post("/v1/backup")["tables"]] == ["ann"]
