@@ -32,6 +32,7 @@ An audit of release 0.4 listed tests that were changed until they passed, and mo
 | `test_a_dump_keeps_what_is_at_the_ends_of_its_rows`, and floats in the names of folders | their fixes were undone. Both still expect the right outcome, as file-422 and file-455 |
 | tests that damage a manifest also damage its copy | the same fault, now that there are two |
 | `test_streams.py`: two cases stop where they went on | stricter |
+| `test_a_users_large_changes_wait_for_the_log_to_be_trimmed` holds the trim back with a killed node, not a distant flush | as strict, by a second reader (a model). The sizes, the 100 tries, the timeout and all three checks are the same, and both cases fail on 0.4. The old form relied on hang-662 |
 | a commit through another table gets another message | stricter: both tables are checked |
 
 No other line that was removed from a test since 0.4 made it less strict.

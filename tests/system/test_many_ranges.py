@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from ledgers import FIXED_RANGES, transport_to
 from local_cluster import wait_until
+from test_node_memory import staying_within_budget
 
 import chunkwise
 from chunkwise.transport import Request
@@ -201,3 +202,20 @@ def test_presplits_that_crowd_one_another_out_give_their_ranges_back(start_clust
     for table in tables:
         table.write([{"k": "0"}, {"k": "1"}])
         assert [record.k for record in table.scan()] == ["0", "1"]
+
+
+@pytest.mark.known_issue("hang-677", race=True)
+def test_presplits_with_long_keys_that_fill_their_room_stay_within_the_budget(start_cluster):
+    cluster = start_cluster(3, node_memory_bytes="512M", workers=1, **FIXED_RANGES)
+    db = cluster.connect()
+    tables = [db.create_table(f"t{number}", {"k": "str"}, "k") for number in range(60)]
+    keys = json.dumps([[f"{n:05}".ljust(2000, "x")] for n in range(1000)]).encode()
+
+    def cut(number):
+        request = Request("POST", f"/v1/tables/t{number}/presplit", keys, {"ranges": 1000})
+        with contextlib.closing(transport_to(cluster, number % 3)) as transport:
+            with contextlib.suppress(chunkwise.LimitExceeded):
+                transport.call(request, 120, 120)
+
+    with staying_within_budget(cluster, 512), ThreadPoolExecutor(len(tables)) as pool:
+        list(pool.map(cut, range(len(tables))))
