@@ -656,3 +656,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-676: Large pages beside many staged parts pass the smallest nodes' memory](hang-676-large-pages-beside-staged-parts.md)
 - [hole-675: Tables from a backup of 0.4 count for nobody](hole-675-tables-from-older-backups.md)
 - [hang-677: Presplits with long keys that fill their room pass the nodes' memory](hang-677-presplits-that-fill-their-room.md)
+- [hang-730: A killed restore of several tables held up a purge](hang-730-a-dead-draft-held-up-a-purge.md)

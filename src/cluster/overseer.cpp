@@ -17,9 +17,19 @@ size_t count_items(const LayoutChange& change) {
   return change.nodes.size() + change.ranges.size();
 }
 
+// A draft goes as a whole, so a purge that waits for one of its tables waits for them all.
+std::set<DraftId> drafts_awaited_by_purges(const ClusterState& state) {
+  std::set<DraftId> awaited;
+  for (const auto& [id, table] : state.layout().tables()) {
+    if (state.purged_namesake(table) != nullptr) awaited.insert(table.draft);
+  }
+  return awaited;
+}
+
 // Those whose clients were lost before they could publish or discard them. A purge waits for one
 // only if it has been in use after `lately`, and is not a stranger's.
-std::set<DraftId> idle_drafts(const ClusterState& state, Epoch since, Epoch lately) {
+std::set<DraftId> idle_drafts(const ClusterState& state, const std::set<DraftId>& awaited,
+                              Epoch since, Epoch lately) {
   std::set<DraftId> strangers;
   std::set<DraftId> idle;
   std::set<DraftId> busy;
@@ -27,7 +37,7 @@ std::set<DraftId> idle_drafts(const ClusterState& state, Epoch since, Epoch late
     if (!table.draft) continue;
     const Epoch touched = std::max({table.created, table.first_write, table.last_load});
     const TableInfo* purged = state.purged_namesake(table);
-    (touched > (purged != nullptr ? lately : since) ? busy : idle).insert(table.draft);
+    (touched > (awaited.contains(table.draft) ? lately : since) ? busy : idle).insert(table.draft);
     if (purged != nullptr &&
         !state.layout().users().allows(table.creator, purged->id, Right::kWrite))
       strangers.insert(table.draft);
@@ -232,17 +242,20 @@ std::vector<Command> Overseer::clean_up_commands() {
   if (const Epoch floor = epoch_as_of(settings_.snapshot_retention); state_.could_expire(floor)) {
     commands.emplace_back(AdvanceRetention{floor});
   }
+  const std::set<DraftId> awaited = drafts_awaited_by_purges(state_);
   for (const auto& [id, load] : state_.loads().all()) {
-    const Duration timeout =
-        settings_.load_timeout / (state_.purges_held_up_by(load).empty() ? 1 : kHaste);
-    if (load.closed || load.touched > epoch_as_of(timeout)) continue;
+    if (load.closed) continue;
+    const TableInfo* table = state_.layout().table(load.table);
+    const bool is_awaited = (table != nullptr && awaited.contains(table->draft)) ||
+                            !state_.purges_held_up_by(load).empty();
+    if (load.touched > epoch_as_of(settings_.load_timeout / (is_awaited ? kHaste : 1))) continue;
     CW_PROBE("cluster.load_timed_out");
     commands.emplace_back(AbandonLoad{id});
   }
   for (const LoadId id : load_room_.take_displaced()) {
     commands.emplace_back(AbandonLoad{id});
   }
-  for (const DraftId draft : idle_drafts(state_, epoch_as_of(settings_.load_timeout),
+  for (const DraftId draft : idle_drafts(state_, awaited, epoch_as_of(settings_.load_timeout),
                                          epoch_as_of(settings_.load_timeout / kHaste))) {
     CW_PROBE("cluster.draft_timed_out");
     commands.emplace_back(DiscardDraft{draft});
