@@ -39,6 +39,7 @@ No other line that was removed from a test since 0.4 made it less strict.
 
 ## Left open
 
+- **`test_requests_that_wait_give_up_their_memory`** fails on 0.4 in all three cases, but the two with a purge only at their count of evictions. A purge waits just 10 s for a job, so the write gets through in the end.
 - **A late split.** With three of them and 50 busy processes on four cores, `test_ten_thousand_chunks…` missed its 120 s in two runs of three. Merges and moves went on, at three moves a second, and only the split was missing.
   Either the starved writer had not filled the range, or the range waited behind the drain, during which it may not split. That was not told apart, and the test is unchanged.
 - **`test_union_find_of_five_times_the_limit_gets_a_page_file`** failed once on a very busy machine, and passed three runs beside 40 busy processes. Its page file lasts under 6 s, and it looks for it among the mappings of every process on the machine.
