@@ -657,3 +657,6 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-675: Tables from a backup of 0.4 count for nobody](hole-675-tables-from-older-backups.md)
 - [hang-677: Presplits with long keys that fill their room pass the nodes' memory](hang-677-presplits-that-fill-their-room.md)
 - [hang-730: A killed restore of several tables held up a purge](hang-730-a-dead-draft-held-up-a-purge.md)
+- [Three leads on rights and erasure that were no bugs](leads-on-rights-and-erasure.md)
+- [loss-683: A drop took kept results that a purge had spared](loss-683-a-drop-takes-results-that-a-purge-spared.md)
+- [promise-682: A write from Python ended a save's hold after 0.3 s](promise-682-a-write-ends-a-hold-early.md)

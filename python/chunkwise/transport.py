@@ -46,6 +46,8 @@ MOMENT = 0.1  # An attempt with less time left may fail for that alone.
 MAX_IDLE_CONNECTIONS = 64  # For each node.
 FEW_NODES = 8
 SLOW_LINK = "the write was still crossing a slow link"
+HELD = "a save is about to commit among the write's keys"
+HELD_SHARE = 4.0  # A write waits for a save for half of this.
 LEARN_INTERVAL = 5.0  # Seconds between a busy client's questions for new nodes.
 
 
@@ -72,6 +74,7 @@ class Attempt:
     label: str | None = None  # CALL.NUMBER, by which the cluster makes a change only once.
     waited: float = 0.0  # Seconds that earlier attempts took.
     began: int | None = None  # For a change, an epoch from before its first attempt.
+    has_more_time: bool = False  # To wait for a save, in a further attempt.
 
 
 class NodeFailure(Exception):
@@ -236,15 +239,16 @@ class Transport:
         tried: set[str] = set()
         cause: Exception | None = None
         silent = None
-        slow_links = 0
+        slow_links, was_held = 0, False
         labels = map(f"{secrets.randbits(64) | 1}.{{}}".format, itertools.count())
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
             address = self._choose(tried)
             # Asking for the epoch may have met a failure too.
             waited = timeout - remaining if cause or timeout - remaining > FIRST_SHARE else 0.0
+            more = changes_data and not was_held and share < min(HELD_SHARE, remaining)
             attempt = Attempt(
-                address, min(share, remaining), remaining, silent, next(labels), waited, began
+                address, min(share, remaining), remaining, silent, next(labels), waited, began, more
             )
             started = time.monotonic()
             try:
@@ -259,6 +263,10 @@ class Transport:
                 if error.final:
                     raise
                 unanswered |= isinstance(error, OutcomeUnknown)
+                if more and HELD in str(error):  # The node is well.
+                    was_held, cause = True, error
+                    share = max(first_share, min(HELD_SHARE, timeout) - share)
+                    continue
                 slow_links += SLOW_LINK in str(error)
                 if slow_links > 1:  # So it is not one node's, and short attempts only waste time.
                     share = timeout
@@ -360,6 +368,8 @@ class Transport:
             headers["Chunkwise-Waited"] = f"{attempt.waited:.6f}"
         if attempt.began is not None:
             headers["Chunkwise-Began"] = str(attempt.began)
+        if attempt.has_more_time:
+            headers["Chunkwise-More-Time"] = "true"
         if attempt.silent:
             headers["Chunkwise-Silent"] = attempt.silent
         body = request.body

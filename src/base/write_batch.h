@@ -60,6 +60,7 @@ class WriteBatch {
   // The encoded key of an operation. They ascend strictly.
   std::string_view key(size_t row) const;
   bool is_update() const { return deletes_.size() < size(); }
+  bool has_deletes() const { return deletes_.find_first_not_of('\0') != Bytes::npos; }
   bool is_delete(size_t row) const { return !deletes_.empty() && deletes_[row] != 0; }
   // Those that it was given.
   ColumnSet columns() const;

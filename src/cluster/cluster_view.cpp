@@ -25,7 +25,8 @@ void ClusterView::require_kept(TableId table, Epoch snapshot) const {
     return;
   const TableInfo* info = layout_.table(table);
   if (info != nullptr && snapshot < info->last_purge.snapshot) throw purged_error(*info, snapshot);
-  if (snapshot < retention_) throw snapshot_expired_error(snapshot, retention_);
+  if (const Epoch oldest = oldest_snapshot(table); snapshot < oldest)
+    throw snapshot_expired_error(snapshot, oldest);
 }
 
 Task<> ClusterView::reach(Epoch epoch) {

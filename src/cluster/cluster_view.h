@@ -57,6 +57,7 @@ class ClusterView {
   Epoch epoch() const { return epoch_.get(); }
   Epoch trim() const { return trim_; }
   Epoch retention() const { return retention_; }
+  Epoch oldest_snapshot(TableId table) const { return layout_.oldest_snapshot(table, retention_); }
   // Throws kSnapshotExpired if it knows that the table can no longer be read there.
   void require_kept(TableId table, Epoch snapshot) const;
   const Horizon& horizon() const { return horizon_; }

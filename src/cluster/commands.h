@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/protocol.h"
 #include "cluster/chunk.h"
+#include "cluster/command_result.h"
 #include "cluster/layout.h"
 #include "cluster/stream_info.h"
 
@@ -273,8 +274,15 @@ struct BatchInfo {
   std::string user;                      // Who must still have the right to write.
   std::string token;                     // As in ClientChange.
   std::optional<AdvanceStream> advance;  // Either both happen, or neither.
+  bool may_delete = true;
 
-  CW_REGROWN_FIELDS((table, id), (user, token), advance)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(table, id);
+    if (archive.format() > 1) archive(user, token);
+    if (archive.format() > 2) archive(advance);
+    if (archive.format() > 3) archive(may_delete);
+  }
 };
 
 // The nodes that have synced a chunk. One that has restarted since may have lost it.
@@ -330,12 +338,13 @@ struct StagePage {
   std::vector<Witnesses> witnesses;  // Of each part.
   std::string user;
   LoadOrigin origin;
+  bool may_delete = true;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(load, table, page, parts, witnesses);
     if (archive.format() > 1) archive(user);
-    if (archive.format() > 3) archive(origin);
+    if (archive.format() > 3) archive(origin, may_delete);
   }
 };
 
@@ -469,24 +478,30 @@ struct Trim {
   CW_FIELDS(after, through, layout_version, stuck, kept, witnesses)
 };
 
-// Keeps `snapshot` readable. A node has one lease, for the oldest snapshot that it uses.
+// For each user, the oldest snapshot in use. It is kept of all tables that the user may read.
+using Readers = std::map<std::string, Epoch>;
+
+// A node has one lease. Refused if `snapshot` of `table` has expired. With no `readers`, as in the
+// earlier formats, it keeps that snapshot of all tables.
 struct RenewLease {
   static constexpr std::string_view kName = "RenewLease.4";
   Incarnation owner;
   Epoch snapshot;
   uint64_t sequence = 0;   // One that a later renewal has overtaken changes nothing.
   std::set<Epoch> tagged;  // Others that it uses, whose tags must stay even if they are removed.
+  TableId table;
+  Readers readers;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(owner, snapshot);
     if (archive.format() > 1) archive(sequence);
-    if (archive.format() > 3) archive(tagged);
+    if (archive.format() > 3) archive(tagged, table, readers);
   }
 };
 
-// Ends the leases last renewed by `floor`, and moves the retention epoch as near to it as the
-// others allow.
+// Ends the leases last renewed by `floor`, and moves each table's oldest snapshot as near to it as
+// the others allow.
 struct AdvanceRetention {
   static constexpr std::string_view kName = "AdvanceRetention";
   Epoch floor;
@@ -587,56 +602,5 @@ Command if_allowed(const ClientChange& permit, Command command);
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.
 Command decode_command(std::string_view bytes);
-
-inline Error table_dropped_error() {
-  return {ErrorCode::kInvalidInput, "the table has been dropped"};
-}
-
-inline Error stream_overtaken_error() {
-  return {ErrorCode::kStale, "the stream has moved on, or has been removed"};
-}
-
-inline Error name_taken_error(std::string_view name) {
-  return {ErrorCode::kInvalidInput, "there is already a table named '{}'", name};
-}
-
-// Of a change that has been made.
-struct ChangeOutcome {
-  Epoch epoch;
-  uint64_t note = 0;
-
-  CW_FIELDS(epoch, note)
-};
-
-enum class BatchFate : uint8_t {
-  kCommitted,  // Now or earlier.
-  kExpired,    // Its chunk will never commit.
-  kNoTable,
-  kForgotten,  // The log can no longer tell whether it has the batch.
-  kDenied,
-  kHeld,       // It will never commit with this chunk. Send it again when the hold has ended.
-  kOvertaken,  // Its stream has been removed, or has other offsets.
-};
-
-struct BatchOutcome {
-  BatchFate fate = BatchFate::kCommitted;
-  Epoch epoch;  // Its first.
-
-  CW_FIELDS(fate, epoch)
-};
-
-struct CommandResult {
-  Epoch epoch;  // In which it was applied or refused.
-  std::optional<ErrorCode> refusal;
-  std::string reason;
-  std::vector<BatchOutcome> batches;     // For CommitChunk and CommitLoad.
-  std::optional<ChangeOutcome> outcome;  // For MakeChange and EndAttempt.
-
-  void throw_if_refused() const {
-    if (refusal) throw Error(*refusal, "{}", reason);
-  }
-
-  CW_FIELDS(epoch, refusal, reason, batches, outcome)
-};
 
 }  // namespace chunkwise

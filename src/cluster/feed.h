@@ -14,8 +14,9 @@ namespace chunkwise {
 // How far the log had got, and what it had let go of.
 struct Horizon {
   Epoch epoch;
-  Epoch trim;       // Intake chunks through this epoch are gone.
-  Epoch retention;  // Older snapshots have expired. None in a feed that stops short of the log.
+  Epoch trim;  // Intake chunks through this epoch are gone.
+  // Older snapshots have expired, but see LeasedTables. None in a feed that stops short of the log.
+  Epoch retention;
   uint64_t untrimmed_bytes = 0;
   uint64_t parked_bytes = 0;
   uint64_t batches = 0;  // Ever committed.

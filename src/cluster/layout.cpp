@@ -148,7 +148,9 @@ const SnapshotTag* Layout::tag(const std::string& name) const {
 bool Layout::is_tagged(Epoch snapshot, TableId table) const {
   const TableInfo* info = this->table(table);
   return std::ranges::any_of(tags_ | std::views::values, [&](const SnapshotTag& tag) {
-    return tag.snapshot == snapshot && (info != nullptr ? tag.keeps(*info) : !tag.tables);
+    if (tag.snapshot != snapshot) return false;
+    if (info != nullptr) return tag.keeps(*info);
+    return !tag.tables || std::ranges::binary_search(*tag.tables, table);
   });
 }
 
@@ -169,22 +171,31 @@ std::string Layout::describe(TableId table, const KeyInterval& keys) const {
       keys.end ? chunkwise::describe(owner.schema, *keys.end) : "the end");
 }
 
-Epoch Layout::last_purge_of_dropped(TableId table) const {
-  const Epoch* purge =
-      find_in(dropped_purges_, dropped_purges_.contains(table) ? table : TableId{});
-  return purge == nullptr ? Epoch{} : *purge;
+bool Layout::is_purged(Epoch snapshot, TableId table) const {
+  const TableInfo* info = this->table(table);
+  const Purge* purge =
+      info != nullptr
+          ? &info->last_purge
+          : find_in(dropped_purges_, dropped_purges_.contains(table) ? table : TableId{});
+  return purge != nullptr && snapshot < purge->snapshot && !is_tagged(snapshot, table);
+}
+
+Epoch Layout::oldest_snapshot(TableId table, Epoch retention) const {
+  const Epoch* leased = find_in(leased_, table);
+  return leased == nullptr ? retention : *leased;
 }
 
 void Layout::keep_purge_of(const TableInfo& dropped) {
   constexpr size_t kMostKept = 1000;
   if (!dropped.last_purge.epoch) return;
-  dropped_purges_[dropped.id] = dropped.last_purge.epoch;
+  dropped_purges_[dropped.id] = dropped.last_purge;
   if (dropped_purges_.size() <= kMostKept) return;
-  Epoch& of_others = dropped_purges_[{}];
+  Purge& of_others = dropped_purges_[{}];
   const auto oldest =
       std::ranges::min_element(std::next(dropped_purges_.begin()), dropped_purges_.end(), {},
-                               &DroppedPurges::value_type::second);
-  of_others = std::max(of_others, oldest->second);
+                               [](const auto& entry) { return entry.second.epoch; });
+  of_others = {std::max(of_others.epoch, oldest->second.epoch),
+               std::max(of_others.snapshot, oldest->second.snapshot)};
   dropped_purges_.erase(oldest);
 }
 
@@ -201,7 +212,11 @@ void Layout::apply(const LayoutChange& change) {
   if (change.loaded) tables_.at(change.loaded).last_load = change.epoch;
   for (const auto& [table, purge] : change.dropped_purges) {
     dropped_purges_[table] = purge;
-    last_purge_ = std::max(last_purge_, purge);
+    last_purge_ = std::max(last_purge_, purge.epoch);
+  }
+  for (const auto& [table, oldest] : change.leased) {
+    leased_[table] = oldest;
+    if (oldest == kNotLeased) leased_.erase(table);
   }
   const auto changes_cell = [&](const Range& range) {
     const std::vector<const Range*> before = ranges_in(range.table, range.keys);
@@ -223,6 +238,7 @@ void Layout::apply(const LayoutChange& change) {
   for (TableId id : change.removed_tables) {
     std::erase_if(emptyings_, [&](const Emptying& emptying) { return emptying.table == id; });
     if (const auto dropped = tables_.extract(id)) keep_purge_of(dropped.mapped());
+    leased_.erase(id);
     starts_.erase(id);
     sizes_.erase(id);
   }
@@ -252,7 +268,8 @@ LayoutChange Layout::as_change() const {
           .users = users_.as_change(),
           .emptyings = emptyings_,
           .tags = values_of(tags_),
-          .dropped_purges = dropped_purges_};
+          .dropped_purges = dropped_purges_,
+          .leased = leased_};
 }
 
 void Layout::put_node(const NodeInfo& node) {

@@ -18,7 +18,7 @@
 #include "base/schema.h"
 #include "cluster/users.h"
 #include "io/network.h"
-#include "storage/expiry.h"
+#include "storage/retention.h"
 
 namespace chunkwise {
 
@@ -177,7 +177,10 @@ struct SnapshotTag {
 
 // The last purges of tables that have been dropped, for a node that hears of neither as it happens.
 // The entry for no table stands for all those that have made way for newer ones.
-using DroppedPurges = std::map<TableId, Epoch>;
+using DroppedPurges = std::map<TableId, Purge>;
+
+// The oldest snapshots of the tables that leases keep readable below the retention epoch.
+using LeasedTables = std::map<TableId, Epoch>;
 
 // What one epoch did to the layout. Its parts apply in this order.
 struct LayoutChange {
@@ -194,11 +197,12 @@ struct LayoutChange {
   std::vector<SnapshotTag> tags;    // New or changed.
   std::vector<std::string> removed_tags;
   DroppedPurges dropped_purges;  // Only in a whole layout.
+  LeasedTables leased;           // New or changed. kNotLeased is for one that no longer is.
   TableId loaded;                // If any, this epoch is its `last_load`.
 
   bool empty() const {
     return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
-           !users.version && tags.empty() && removed_tags.empty() && !loaded;
+           !users.version && tags.empty() && removed_tags.empty() && leased.empty() && !loaded;
   }
 
   template <class Archive>
@@ -206,7 +210,7 @@ struct LayoutChange {
     archive(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes, users);
     if (archive.format() > 1) archive(creator);
     if (archive.format() > 2) archive(emptyings, tags, removed_tags);
-    if (archive.format() > 3) archive(dropped_purges, loaded);
+    if (archive.format() > 3) archive(dropped_purges, leased, loaded);
   }
 };
 
@@ -244,8 +248,11 @@ class Layout {
   const TableInfo* table(TableId id) const;
   // The epoch of the newest purge of any table, or of one that has been dropped since.
   Epoch last_purge() const { return last_purge_; }
-  // For a table that has been dropped: an epoch after which it was not purged.
-  Epoch last_purge_of_dropped(TableId table) const;
+  // Whether a purge has taken this snapshot of the table, which may have been dropped since.
+  bool is_purged(Epoch snapshot, TableId table) const;
+  const LeasedTables& leased() const { return leased_; }
+  // That has not expired, given the cluster's retention epoch.
+  Epoch oldest_snapshot(TableId table, Epoch retention) const;
   // Never one of a draft.
   const TableInfo* table_named(std::string_view name) const;
 
@@ -276,7 +283,7 @@ class Layout {
 
   const std::map<std::string, SnapshotTag>& tags() const { return tags_; }
   const SnapshotTag* tag(const std::string& name) const;
-  // Whether a tag keeps the table there; or if there is no such table, all tables.
+  // Whether a tag keeps the table there, or did until it was dropped. With no table, all tables.
   bool is_tagged(Epoch snapshot, TableId table) const;
 
   const Users& users() const { return users_; }
@@ -301,6 +308,7 @@ class Layout {
   std::map<std::string, SnapshotTag> tags_;
   Users users_;
   DroppedPurges dropped_purges_;
+  LeasedTables leased_;
   // Indexes of the above.
   Epoch last_purge_;
   std::map<Address, NodeId> addresses_;

@@ -341,8 +341,9 @@ LayoutChange LayoutRules::operator()(const ExpireRecords& expire) const {
       expire.after == epoch) {
     throw Error(ErrorCode::kStale, "the retention of {} has changed", table.name);
   }
+  Epoch needed = layout.oldest_snapshot(table.id, retention);
   // Merges forget the epochs of what was written before the oldest snapshot.
-  const Epoch oldest = std::max({retention, table.last_purge.snapshot, expire.after});
+  const Epoch oldest = std::max({needed, table.last_purge.snapshot, expire.after});
   if (expire.checked && (*expire.checked < oldest || *expire.checked >= epoch)) {
     throw Error(ErrorCode::kStale, "{} must be checked at a recent snapshot", table.name);
   }
@@ -350,7 +351,6 @@ LayoutChange LayoutRules::operator()(const ExpireRecords& expire) const {
   for (const auto& [name, tag] : layout.tags()) {
     tags.insert(tag.snapshot);
   }
-  Epoch needed = retention;
   if (expire.waits_for_trim) {
     needed = std::min(needed, trim);
     for (const RangeId id : layout.parked()) {

@@ -172,6 +172,7 @@ uint64_t described_bytes(const LayoutChange& change) {
   for (const Range& range : change.ranges) {
     bytes += 128 + 2 * range.keys.begin.bytes.size();
   }
+  bytes += sizeof(LeasedTables::value_type) * change.leased.size();
   return bytes + sizeof(RangeId) * change.removed_ranges.size();
 }
 

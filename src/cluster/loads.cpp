@@ -123,6 +123,7 @@ void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota
   }
   load.touched = epoch;
   load.origin = stage.origin;
+  load.may_delete = stage.may_delete || (load.may_delete && !load.pages.empty());
   if (load.pages.contains(stage.page)) return;
   const auto is_forgotten = [through = closed_.forgotten_through(user)](const ChunkInfo& part) {
     return part.expiry <= through;

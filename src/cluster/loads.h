@@ -20,6 +20,7 @@ struct Load {
       pages;         // Each part with the epoch of its staging.
   std::string user;  // If it counts toward a quota.
   LoadOrigin origin;
+  bool may_delete = true;
 
   Epoch last_needed() const { return std::max(touched, expiry); }
   // Throws kInvalidInput if a page is missing below the last. If it `may_have_series`, any multiple
@@ -30,7 +31,7 @@ struct Load {
   void serialize(Archive& archive) {
     archive(table, touched, expiry, closed, committed, pages);
     if (archive.format() > 1) archive(user);
-    if (archive.format() > 3) archive(origin);
+    if (archive.format() > 3) archive(origin, may_delete);
   }
 };
 

@@ -43,7 +43,8 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
 void ReplicaHost::note(const LayoutChange* change) {
   if (change != nullptr) {
     tables_changed_ |= !change->tables.empty() || !change->removed_tables.empty() ||
-                       !change->tags.empty() || !change->removed_tags.empty();
+                       !change->tags.empty() || !change->removed_tags.empty() ||
+                       !change->leased.empty();
     tables_removed_ |= !change->removed_tables.empty();
     for (const RangeId id : change->removed_ranges) {
       if (view_.layout().range(id) != nullptr) continue;
@@ -81,7 +82,7 @@ void ReplicaHost::follow_view() {
     }
   }
   if (tables_changed_ || !unsettled_.empty()) settle_some();
-  // Merges must know of every expiry through this epoch.
+  // Merges must know of every expiry through this epoch, and of the leased tables.
   store_.set_retention(std::min(view_.retention(), view_.epoch()));
   store_.set_tables_epoch(view_.epoch());
   changed_.wake_all();
@@ -246,11 +247,16 @@ void ReplicaHost::follow_tables() {
   }
   std::map<TableId, TableRetention> tables;
   for (const auto& [id, table] : view_.layout().tables()) {
-    TableRetention kept{table.expiries, table.expiries_since, {}, table.last_purge.snapshot};
+    TableRetention kept{table.expiries,
+                        table.expiries_since,
+                        {},
+                        table.last_purge.snapshot,
+                        view_.layout().oldest_snapshot(id, kNotLeased)};
     for (const auto& [name, tag] : view_.layout().tags()) {
       if (tag.snapshot >= table.created && tag.keeps(table)) kept.tags.insert(tag.snapshot);
     }
-    if (!kept.expiries.empty() || !kept.tags.empty() || kept.purged) tables[id] = std::move(kept);
+    if (!kept.expiries.empty() || !kept.tags.empty() || kept.purged || kept.leased != kNotLeased)
+      tables[id] = std::move(kept);
     widen(table);
   }
   store_.set_tables(std::move(tables));

@@ -11,37 +11,41 @@ Snapshots::Snapshots(Env& env, LogClient& log, LogMember& member, ClusterClient&
   tasks_.spawn(renew_forever());
 }
 
-Task<Snapshot> Snapshots::latest(Time deadline, Time asked) {
+Task<Snapshot> Snapshots::latest(Time deadline, std::string user, Time asked) {
   constexpr Duration kOldestRead = 250ms;  // So that the snapshot is far from expiring.
   const Stamp stamp =
       co_await log_.read_index_since(std::max(asked, env_.now() - kOldestRead), deadline);
-  Snapshot snapshot{stamp, stamp.epoch, pin(pins_, stamp.epoch)};
+  Snapshot snapshot{.stamp = stamp, .epoch = stamp.epoch, .user = std::move(user)};
+  snapshot.pin = pin(pins_, snapshot);
   co_await require_second_log(stamp.epoch, deadline);
   snapshot.for_client = stamp;
   if (stamp.epoch > copied_.epoch) copied_ = stamp;
   co_return snapshot;
 }
 
-Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string table) {
+Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string user, std::string table) {
   const Stamp stamp = co_await log_.read_index(deadline);
   if (epoch > stamp.epoch) {
     throw Error(ErrorCode::kInvalidInput, "there is no snapshot {} yet; the newest is {}", epoch,
                 stamp.epoch);
   }
-  Snapshot snapshot{stamp, epoch};
-  const auto is_tagged = [&] {
+  Snapshot snapshot{.stamp = stamp, .epoch = epoch, .user = std::move(user)};
+  const auto id = [&] {
     const TableInfo* info = view_.layout().table_named(table);
-    return view_.layout().is_tagged(epoch, info != nullptr ? info->id : TableId());
+    return info != nullptr ? info->id : TableId();
   };
-  if (!is_tagged()) {
-    co_await lease(snapshot, deadline);
-    if (epoch < expired_below_) {
-      co_await client_.reach(stamp.epoch, deadline);
-      if (!is_tagged()) throw snapshot_expired_error(epoch, expired_below_);
+  const auto is_tagged = [&] { return view_.layout().is_tagged(epoch, id()); };
+  while (!is_tagged() && !snapshot.pin) {
+    const bool is_current = view_.epoch() >= stamp.epoch;
+    auto leased = co_await attempt(lease(snapshot, id(), deadline));
+    if (leased || leased.error().code() != ErrorCode::kSnapshotExpired || is_current) {
+      snapshot.pin = leased.take();
+    } else {
+      co_await client_.reach(stamp.epoch, deadline);  // It may have lacked the tag or the table.
     }
   }
   if (is_tagged()) {
-    snapshot.pin = pin(tag_pins_, epoch);
+    snapshot.pin = pin(tag_pins_, snapshot);
     linger(snapshot, settings_.snapshot_retention / 4);
   }
   co_await require_second_log(epoch, deadline);
@@ -50,18 +54,25 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string table) {
 }
 
 Task<> Snapshots::extend_to(std::span<const TableId> tables, Snapshot& snapshot, Time deadline) {
-  const auto tagged = tag_pins_.find(snapshot.epoch);
+  const auto tagged = tag_pins_.find({snapshot.epoch, snapshot.user});
   if (tagged == tag_pins_.end() || tagged->second.lock() != snapshot.pin) co_return;
   const auto is_kept = [&](TableId id) { return view_.layout().is_tagged(snapshot.epoch, id); };
-  if (!std::ranges::all_of(tables, is_kept)) co_await lease(snapshot, deadline);
+  const auto other = std::ranges::find_if_not(tables, is_kept);
+  if (other == tables.end()) co_return;
+  const std::array both{snapshot.pin, co_await lease(snapshot, *other, deadline)};
+  snapshot.pin = std::make_shared<std::array<std::shared_ptr<void>, 2>>(both);
 }
 
-Task<> Snapshots::lease(Snapshot& snapshot, Time deadline) {
-  snapshot.pin = pin(pins_, snapshot.epoch);
+Task<std::shared_ptr<void>> Snapshots::lease(Snapshot snapshot, TableId table, Time deadline) {
+  if (const Epoch oldest = view_.oldest_snapshot(table); snapshot.epoch < oldest)
+    throw snapshot_expired_error(snapshot.epoch, oldest);
+  snapshot.pin = pin(pins_, snapshot);
+  // Unlike a new snapshot, this one may be about to expire.
+  if (snapshot.epoch < snapshot.stamp.epoch)
+    co_await renew({.snapshot = snapshot.epoch, .table = table}, deadline);
   // A scan or backup asks again for each page, and the lease must not move on in between.
   linger(snapshot, settings_.snapshot_retention / 4);
-  // Unlike a new snapshot, this one may be about to expire.
-  if (snapshot.epoch < snapshot.stamp.epoch) co_await renew(deadline);
+  co_return snapshot.pin;
 }
 
 Task<Epoch> Snapshots::find_tag(std::string name, Time deadline) {
@@ -105,9 +116,10 @@ void Snapshots::linger(const Snapshot& snapshot, Duration time) {
   end = std::max(end, env_.now() + time);
 }
 
-std::shared_ptr<Snapshots::Pin> Snapshots::pin(Pins& pins, Epoch epoch) {
-  std::shared_ptr<Pin> pin = pins[epoch].lock();
-  if (!pin) pins[epoch] = pin = std::make_shared<Pin>(env_.now());
+std::shared_ptr<Snapshots::Pin> Snapshots::pin(Pins& pins, const Snapshot& snapshot) {
+  std::weak_ptr<Pin>& known = pins[{snapshot.epoch, snapshot.user}];
+  std::shared_ptr<Pin> pin = known.lock();
+  if (!pin) known = pin = std::make_shared<Pin>(env_.now());
   pinned_.notify();
   return pin;
 }
@@ -122,37 +134,37 @@ Task<> Snapshots::renew_forever() {
       return env_.now() - entry.second.lock()->since >= period;
     };
     if (std::ranges::any_of(pins_, is_old) || std::ranges::any_of(tag_pins_, is_old))
-      co_await attempt(renew(env_.now() + period));
+      co_await attempt(renew({.snapshot = kLastEpoch}, env_.now() + period));
   }
 }
 
-Task<> Snapshots::renew(Time deadline) {
-  for (forget_unused(); !pins_.empty() || !tag_pins_.empty(); forget_unused()) {
-    const Epoch oldest = pins_.empty() ? kLastEpoch : pins_.begin()->first;
-    const auto tagged = std::views::keys(tag_pins_);
-    auto result = co_await attempt(client_.submit(
-        RenewLease{view_.incarnation(), oldest, ++renewals_, {tagged.begin(), tagged.end()}},
-        deadline));
-    if (result) {
-      CW_PROBE("cluster.lease_renewed");
-      co_return;
-    }
-    if (result.error().code() == ErrorCode::kOutcomeUnknown) {
-      throw Error(ErrorCode::kUnavailable, "the commit log is not available: {}", log_.trouble());
-    }
-    if (result.error().code() != ErrorCode::kSnapshotExpired) {
-      throw Error(ErrorCode::kUnavailable, "{}", result.error().what());
-    }
-    expired_below_ = std::max({expired_below_, oldest.next(), view_.retention()});
+Task<> Snapshots::renew(RenewLease command, Time deadline) {
+  forget_unused();
+  command.owner = view_.incarnation();
+  command.sequence = ++renewals_;
+  for (const auto& [epoch, user] : std::views::keys(pins_)) {
+    command.readers.try_emplace(user, epoch);
   }
+  for (const auto& [epoch, user] : std::views::keys(tag_pins_)) {
+    command.tagged.insert(epoch);
+  }
+  auto result = co_await attempt(client_.submit(std::move(command), deadline));
+  if (result) {
+    CW_PROBE("cluster.lease_renewed");
+    co_return;
+  }
+  if (result.error().code() == ErrorCode::kSnapshotExpired) result.take();
+  if (result.error().code() == ErrorCode::kOutcomeUnknown) {
+    throw Error(ErrorCode::kUnavailable, "the commit log is not available: {}", log_.trouble());
+  }
+  throw Error(ErrorCode::kUnavailable, "{}", result.error().what());
 }
 
 void Snapshots::forget_unused() {
   std::erase_if(lingering_, [&](const auto& entry) { return env_.now() > entry.second; });
-  std::erase_if(tag_pins_, [](const auto& entry) { return entry.second.expired(); });
-  std::erase_if(pins_, [&](const auto& entry) {
-    return entry.second.expired() || entry.first < expired_below_;
-  });
+  for (Pins* pins : {&pins_, &tag_pins_}) {
+    std::erase_if(*pins, [](const auto& entry) { return entry.second.expired(); });
+  }
 }
 
 }  // namespace chunkwise

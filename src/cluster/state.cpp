@@ -77,7 +77,7 @@ Bytes ClusterState::save() const {
   Bytes saved;
   Encoder encoder(saved);
   encoder(kFieldsFormat, layout_.as_change(), writes_, holds_, streams_, shares_by_user_,
-          draft_users_);
+          last_deletes_, draft_users_);
   return saved;
 }
 
@@ -96,11 +96,12 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   holds_ = {};
   streams_ = {};
   draft_users_ = {};
+  last_deletes_ = {};
   decoder(whole, writes_);
   writes_.loads.count_memory();
   if (format >= 3) decoder(holds_, streams_);
   shares_by_user_ = false;
-  if (format >= 4) decoder(shares_by_user_, draft_users_);
+  if (format >= 4) decoder(shares_by_user_, last_deletes_, draft_users_);
   layout_ = {};
   layout_.apply(whole);
   CW_CHECK(epoch() == stamp.epoch);
@@ -295,7 +296,7 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
   is_new = true;
   ++writes_.horizon.batches;
   writes_.writers.remember(batch.id, account, epoch(), commit.max_writers);
-  note_write(batch.table, /*is_load=*/false);
+  note_write(batch.table, /*is_load=*/false, batch.may_delete);
   return {BatchFate::kCommitted, epoch()};
 }
 
@@ -334,11 +335,13 @@ void ClusterState::run(const StagePage& stage, CommandResult& /*result*/,
 }
 
 void ClusterState::run(const CommitLoad& commit, CommandResult& result) {
+  const Load* open = writes_.loads.find(commit.load, {});
+  const bool may_delete = open == nullptr || open->may_delete;
   std::vector<ChunkInfo> parts = writes_.loads.commit(commit, epoch());
   const Load& load = writes_.loads.all().at(commit.load);
   result.batches.push_back({BatchFate::kCommitted, load.committed});
   if (parts.empty()) return;
-  note_write(load.table, /*is_load=*/true);
+  note_write(load.table, /*is_load=*/true, may_delete);
   for (ChunkInfo& part : parts) {
     holds_.end_those_met(load.table, part);
     writes_.chunks.push_back({std::move(part), epoch()});
@@ -368,7 +371,7 @@ void ClusterState::run(const FinishCheckedLoad& finish, CommandResult& result) {
   const auto& [after, through] = finish.checked;
   const LoadId id = finish.finish.commit.load;
   if (const Load* load = writes_.loads.find(id, {}); load != nullptr && !load->closed) {
-    if (after < horizon().retention) throw snapshot_expired_error(after, horizon().retention);
+    require_unexpired(load->table, after);
     if (const TableInfo& table = *layout_.table(load->table); after < table.last_purge.snapshot) {
       throw purged_error(table, after);
     }
@@ -457,6 +460,7 @@ void ClusterState::change_layout(LayoutChange change) {
       writes_.dropped_tables.erase(writes_.dropped_tables.begin());
     writes_.dropped_tables.insert(table);
     writes_.last_writes.erase(table);
+    last_deletes_.erase(table);
     for (const auto& [id, load] : writes_.loads.all()) {
       if (load.table == table) writes_.loads.abandon(id, epoch());
     }
@@ -470,7 +474,12 @@ void ClusterState::change_layout(LayoutChange change) {
   writes_.changes.push_back(std::move(change));
 }
 
-void ClusterState::note_write(TableId table, bool is_load) {
+void ClusterState::note_write(TableId table, bool is_load, bool may_delete) {
+  if (may_delete) {
+    last_deletes_.erase(table);
+  } else {
+    last_deletes_.try_emplace(table, writes_.last_writes[table]);
+  }
   writes_.last_write = writes_.last_writes[table] = epoch();
   const TableInfo& known = *layout_.table(table);
   if (known.first_write && !is_load) return;
@@ -503,10 +512,11 @@ Epoch ClusterState::answer(const AskNewestSchema& /*ask*/) const {
   return newest;
 }
 
-AskLastChanges::Answer ClusterState::answer(const AskLastChanges& /*ask*/) const {
+AskLastChanges::Answer ClusterState::answer(const AskLastChanges& ask) const {
   AskLastChanges::Answer last;
   for (const auto& [id, table] : layout_.tables()) {
-    last[id] = last_change_of(table, writes_.last_writes);
+    const bool is_earlier = ask.removals_only && last_deletes_.contains(id);
+    last[id] = last_change_of(table, is_earlier ? last_deletes_ : writes_.last_writes);
   }
   return last;
 }

@@ -3,9 +3,9 @@
 // have.
 //
 // Invariants: the history holds every chunk and layout change after the trim epoch, and every
-// write to a parked range since it was parked; the trim and retention epochs never go back; no
-// lease is below the retention epoch.
-// For the node's thread only.
+// write to a parked range since it was parked; neither the trim epoch nor a table's oldest snapshot
+// goes back, and that passes no snapshot that a reader of the table has leased. For the node's
+// thread only.
 #pragma once
 
 #include <deque>
@@ -94,8 +94,8 @@ struct AskNewestSchema {
 // For each table, an epoch after which its records have not changed.
 struct AskLastChanges {
   using Answer = std::map<TableId, Epoch>;
-  template <class Archive>
-  void serialize(Archive& /*archive*/) {}
+  bool removals_only = false;  // Then one after which none of them has gone.
+  CW_FIELDS(removals_only)
 };
 
 struct AskStreams {
@@ -158,12 +158,13 @@ class ClusterState final : public StateMachine {
     Epoch renewed;
     uint64_t sequence = 0;
     std::set<Epoch> tagged;
+    Readers readers;
 
     template <class Archive>
     void serialize(Archive& archive) {
       archive(snapshot, renewed);
       if (archive.format() > 1) archive(sequence);
-      if (archive.format() > 3) archive(tagged);
+      if (archive.format() > 3) archive(tagged, readers);
     }
   };
 
@@ -223,6 +224,12 @@ class ClusterState final : public StateMachine {
   LayoutRules rules() {
     return {layout_, writes_.ids, epoch(), horizon().trim, horizon().retention, shares_by_user_};
   }
+  // What AdvanceRetention with this floor leads to: the retention epoch, and the changed tables.
+  std::pair<Epoch, LeasedTables> plan_retention(Epoch floor) const;
+  Epoch oldest_snapshot(TableId table) const {
+    return layout_.oldest_snapshot(table, horizon().retention);
+  }
+  void require_unexpired(TableId table, Epoch snapshot) const;
   LayoutChange publication(const PublishDraft& publish);
   // Puts back the tags that the change removes, as SnapshotTag::removed says.
   void keep_tags_for_readers(LayoutChange& change) const;
@@ -240,7 +247,7 @@ class ClusterState final : public StateMachine {
   bool is_for_parked_range(const CommittedChunk& chunk) const;
   void finish_load(const FinishLoad& finish, CommandResult& result);
   void check_fence(const TableInfo& table, const LoadFence& fence) const;
-  void note_write(TableId table, bool is_load);
+  void note_write(TableId table, bool is_load, bool may_delete = true);
   CommandResult answer(const AskOutcome& ask) const;
   std::optional<Epoch> answer(const AskBatch& ask) const;
   Epoch answer(const AskNewestSchema& ask) const;
@@ -258,6 +265,8 @@ class ClusterState final : public StateMachine {
   KeyHolds holds_;
   Streams streams_;
   DraftUsers draft_users_;
+  // Of the tables whose last write had no deletes: the last one that may have had some.
+  std::map<TableId, Epoch> last_deletes_;
   // From when a node of 0.5 has joined. Commands before that keep the outcomes that they had.
   bool shares_by_user_ = false;
   std::function<void(const LayoutChange&)> listener_;

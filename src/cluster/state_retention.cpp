@@ -4,34 +4,72 @@
 
 namespace chunkwise {
 
-bool ClusterState::could_expire(Epoch floor) const {
-  if (!unused_tags(floor).empty()) return true;
-  Epoch reachable = floor;
+std::pair<Epoch, LeasedTables> ClusterState::plan_retention(Epoch floor) const {
+  const Users& users = layout_.users();
+  Epoch of_all = floor;
+  Readers of_some;
   for (const auto& [owner, lease] : writes_.leases) {
-    if (lease.renewed <= floor) return true;
-    reachable = std::min(reachable, lease.snapshot);
+    of_all = std::min(of_all, lease.snapshot);
+    for (const auto& [user, snapshot] : lease.readers) {
+      if (snapshot >= floor) continue;
+      const UserInfo* info = users.named(user);
+      const bool reads_all =
+          info != nullptr ? info->right_on({}) >= Right::kRead : !users.is_retired(user);
+      Epoch& oldest = reads_all ? of_all : of_some.try_emplace(user, snapshot).first->second;
+      oldest = std::min(oldest, snapshot);
+    }
   }
-  return horizon().retention < std::min(reachable, writes_.last_write);
+  LeasedTables wanted;
+  for (const auto& [table, oldest] : layout_.leased()) {
+    wanted[table] = of_all;
+  }
+  for (const auto& [user, snapshot] : of_some) {
+    if (users.named(user) == nullptr) continue;
+    for (const auto& [table, right] : users.named(user)->rights) {
+      if (right < Right::kRead || layout_.table(table) == nullptr) continue;
+      Epoch& oldest = wanted.try_emplace(table, of_all).first->second;
+      oldest = std::min(oldest, snapshot);
+    }
+  }
+  const Epoch retention = std::max(horizon().retention, of_all);
+  LeasedTables changed;
+  for (const auto& [table, snapshot] : wanted) {
+    Epoch oldest = std::max(snapshot, oldest_snapshot(table));
+    if (oldest >= retention) oldest = kNotLeased;
+    if (oldest != layout_.oldest_snapshot(table, kNotLeased)) changed[table] = oldest;
+  }
+  return {retention, std::move(changed)};
+}
+
+bool ClusterState::could_expire(Epoch floor) const {
+  const auto has_ended = [&](const auto& entry) { return entry.second.renewed <= floor; };
+  if (!unused_tags(floor).empty() || std::ranges::any_of(writes_.leases, has_ended)) return true;
+  auto [retention, changed] = plan_retention(floor);
+  changed[{}] = retention;  // For all other tables.
+  return std::ranges::any_of(changed, [&](const auto& entry) {
+    return oldest_snapshot(entry.first) < std::min({entry.second, retention, writes_.last_write});
+  });
+}
+
+void ClusterState::require_unexpired(TableId table, Epoch snapshot) const {
+  if (const Epoch oldest = oldest_snapshot(table); snapshot < oldest)
+    throw snapshot_expired_error(snapshot, oldest);
 }
 
 void ClusterState::run(const RenewLease& renew, CommandResult& /*result*/) {
-  if (renew.snapshot < horizon().retention) {
-    throw snapshot_expired_error(renew.snapshot, horizon().retention);
-  }
+  require_unexpired(renew.table, renew.snapshot);
   Lease& lease = writes_.leases[renew.owner];
-  if (renew.sequence >= lease.sequence)
-    lease = {renew.snapshot, epoch(), renew.sequence, renew.tagged};
+  if (renew.sequence < lease.sequence) return;
+  lease = {renew.readers.empty() ? renew.snapshot : kLastEpoch, epoch(), renew.sequence,
+           renew.tagged, renew.readers};
 }
 
 void ClusterState::run(const AdvanceRetention& advance, CommandResult& /*result*/) {
   std::erase_if(writes_.leases,
                 [&](const auto& entry) { return entry.second.renewed <= advance.floor; });
-  Epoch retention = advance.floor;
-  for (const auto& [owner, lease] : writes_.leases) {
-    retention = std::min(retention, lease.snapshot);
-  }
-  writes_.horizon.retention = std::max(writes_.horizon.retention, retention);
-  change_layout({.removed_tags = unused_tags(advance.floor)});
+  auto [retention, changed] = plan_retention(advance.floor);
+  writes_.horizon.retention = retention;
+  change_layout({.removed_tags = unused_tags(advance.floor), .leased = std::move(changed)});
 }
 
 void ClusterState::keep_tags_for_readers(LayoutChange& change) const {

@@ -59,8 +59,12 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
     }
     room.take();
     if (!admitted) admitted = co_await intake_.admit(bytes, deadline);
-    StagePage command{
-        .load = load, .table = table.id, .page = page, .user = user, .origin = origin};
+    StagePage command{.load = load,
+                      .table = table.id,
+                      .page = page,
+                      .user = user,
+                      .origin = origin,
+                      .may_delete = kind == WriteKind::kDelete};
     for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
       command.parts.push_back(std::move(part.info));
       command.witnesses.push_back(std::move(part.witnesses));

@@ -68,20 +68,26 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
   tasks_.spawn(seal_forever());
 }
 
-Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline) {
+Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline, bool has_more_time) {
   // Measuring reads only the codes of text fields.
   const uint64_t bytes =
       co_await offload_if_large(env_, batch.batch->byte_size() / 16,
                                 [whole = batch.batch] { return whole->expanded_size(); });
-  Time patient_until = env_.now() + (deadline - env_.now()) / 2;
+  const Time halfway = env_.now() + (deadline - env_.now()) / 2;
+  Time patient_until = has_more_time ? Time::max() : halfway;
   Backoff backoff(100ms, 1s);
   for (bool may_have_committed = false; true;) {
     auto outcome = co_await attempt(write_once(info, batch, bytes, deadline, patient_until));
     if (outcome && outcome->fate == BatchFate::kHeld) {
       CW_PROBE("ingest.write_held");
+      if (has_more_time && env_.now() >= halfway) {
+        throw Error(may_have_committed ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+                    "a save is about to commit among the write's keys");
+      }
       patient_until = std::min(patient_until, env_.now() + kPatienceForHolds);
-      co_await wait_for_load(info.table, outcome->epoch,
-                             std::min(patient_until, env_.now() + backoff.next(env_.random())));
+      co_await wait_for_load(
+          info.table, outcome->epoch,
+          std::min({patient_until, halfway, env_.now() + backoff.next(env_.random())}));
       continue;
     }
     if (outcome && outcome->fate == BatchFate::kCommitted) co_return outcome->epoch;

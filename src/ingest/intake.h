@@ -28,7 +28,9 @@ class Intake {
   Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
          const IngestSettings& settings);
 
-  Task<Epoch> write(BatchInfo info, TableBatch batch, Time deadline);
+  // A client that `has_more_time` than this attempt's gets kUnavailable where the write would
+  // otherwise end a hold early.
+  Task<Epoch> write(BatchInfo info, TableBatch batch, Time deadline, bool has_more_time);
 
   // Room for `bytes` more in this node's memory. Throws kUnavailable at the deadline.
   Task<Semaphore::Permit> admit(uint64_t bytes, Time deadline);

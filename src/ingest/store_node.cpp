@@ -264,10 +264,16 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
   if (request.batch.empty()) co_return (co_await parts_->log.read_index(deadline)).epoch;
   co_await parts_->joined->shares.require(request.table, request.batch, request.user);
   auto batch = std::make_shared<const WriteBatch>(std::move(request.batch));
-  BatchInfo info{request.table, request.id, std::move(request.user), std::move(request.token),
-                 std::move(request.advance)};
+  BatchInfo info{request.table,
+                 request.id,
+                 std::move(request.user),
+                 std::move(request.token),
+                 std::move(request.advance),
+                 batch->has_deletes()};
   co_return co_await parts_->on_two_logs(
-      parts_->intake.write(std::move(info), {request.table, std::move(batch)}, deadline), deadline);
+      parts_->intake.write(std::move(info), {request.table, std::move(batch)}, deadline,
+                           request.has_more_time),
+      deadline);
 }
 
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,

@@ -32,6 +32,7 @@ struct WriteRequest {
   std::string user;                      // If any, the log checks their right as it commits,
   std::string token;                     // and that they still have the token with this digest.
   std::optional<AdvanceStream> advance;  // If that is refused, the write throws kStale.
+  bool has_more_time = false;            // See Intake::write.
 };
 
 class StoreNode {

@@ -34,23 +34,6 @@ uint64_t digest_of(const Schema& schema, const ColumnBatch& rows, size_t row,
   return digest;
 }
 
-// An epoch through which the table is as it was read. A tag keeps its snapshot for ever, but not
-// the changes after it: a record that has come and gone since may have left no trace.
-Task<Epoch> last_quiet_epoch(StoreNode& store, ReadPoint read) {
-  const Epoch snapshot = read.snapshot.epoch;
-  const Snapshot latest = co_await store.snapshots().latest(read.deadline);
-  const LogReply reply =
-      co_await store.log().query(encode(Question(AskLastChanges{})), read.deadline);
-  auto last_changes = decode<AskLastChanges::Answer>(reply.bytes);
-  if (last_changes[read.table.id] <= snapshot) co_return latest.epoch;
-  if (snapshot >= store.view().retention()) co_return snapshot;
-  throw Error(ErrorCode::kSnapshotExpired,
-              "table '{}' has changed since the tag at snapshot {}, which is too old to tell "
-              "whether the save would undo that. Nothing was saved; run it at a new snapshot, or "
-              "save to another table",
-              read.table.name, snapshot);
-}
-
 }  // namespace
 
 ConflictCheck::ConflictCheck(Context& context, JobService& jobs, ReadPoint read)
@@ -83,23 +66,62 @@ Task<RecordBatch> ConflictCheck::add(RecordBatch page) {
 Task<> ConflictCheck::commit(LoadId load, CheckedCommit commit) {
   Env& env = context_.env;
   co_await offload_if_large(
-      env, memory_.bytes(), [hashes = hashes_] { return std::ranges::sort(*hashes); }, Haste::kJob);
-  Epoch base = read_.epoch;
-  // A tag keeps its values, but nothing keeps the list of the keys that have changed since.
+      env, memory_.bytes(),
+      [hashes = hashes_] {
+        std::ranges::sort(*hashes);
+        return hashes->erase(std::ranges::unique(*hashes).begin(), hashes->end());
+      },
+      Haste::kJob);
+  Snapshot base = read_;
   if (context_.view.layout().is_tagged(read_.epoch, checked_.table.id)) {
     if (watched_.empty()) {
-      base = co_await last_quiet_epoch(context_.store, checked_);
+      base = co_await check_since_tag();
     } else {
       co_await check_to_latest(/*all_keys=*/true);
-      base = checked_.snapshot.epoch;
+      base = checked_.snapshot;
     }
   }
   const auto check = [&]() -> Task<CheckedEpochs> {
     co_await check_to_latest();
-    co_return CheckedEpochs{base, checked_.snapshot.epoch};
+    co_return CheckedEpochs{base.epoch, checked_.snapshot.epoch};
   };
   co_await commit_under_hold(env, context_.store.client(), {load, checked_.table.id, keys_.value()},
                              check, std::move(commit), checked_.deadline);
+}
+
+// However old a tag is, a record that it lacks shows as changed, and so does whatever hides one
+// that it has. But a record that has come and gone since may have left no trace.
+Task<Snapshot> ConflictCheck::check_since_tag() {
+  StoreNode& store = context_.store;
+  const TableId table = checked_.table.id;
+  const Time deadline = checked_.deadline;
+  Snapshot latest = co_await store.snapshots().latest(deadline, read_.user);
+  const LogReply reply =
+      co_await store.log().query(encode(Question(AskLastChanges{.removals_only = true})), deadline);
+  if (decode<AskLastChanges::Answer>(reply.bytes)[table] > read_.epoch) {
+    if (read_.epoch >= context_.view.oldest_snapshot(table)) co_return read_;
+    co_await require_no_new_key();
+  }
+  co_await check_to_latest();
+  // Merges heed the tag only while it keeps the table.
+  co_await store.client().refresh(deadline);
+  context_.view.require_kept(table, read_.epoch);
+  co_return latest;
+}
+
+Task<> ConflictCheck::require_no_new_key() {
+  uint64_t found = 0;
+  const PageRequest request{KeySet(keys_.value()), checked_.table.schema.key, kKeysInPage};
+  co_await read_pages(jobs_, checked_, request, [&](RecordBatch page) -> Task<> {
+    found += (co_await own_keys(std::move(page), SIZE_MAX)).size();
+  });
+  if (found == hashes_->size()) co_return;
+  throw Error(ErrorCode::kSnapshotExpired,
+              "table '{}' has changed since the tag at snapshot {}, which is too old to tell "
+              "whether the save would bring a deleted record back. Nothing was saved; run it at a "
+              "new snapshot, or "
+              "save to another table",
+              checked_.table.name, read_.epoch);
 }
 
 Task<> ConflictCheck::check_to_latest(bool all_keys) {

@@ -26,6 +26,10 @@ class ConflictCheck {
   // Whether a row of a page counts as changed.
   using Filter = std::function<bool(const ColumnBatch&, size_t)>;
 
+  // Gives the snapshot from which on the replicas must not have forgotten any change.
+  Task<Snapshot> check_since_tag();
+  // Throws kSnapshotExpired unless the table had all the load's keys when it was read.
+  Task<> require_no_new_key();
   // With `all_keys`, it compares the watched values of every key, known to have changed or not.
   Task<> check_to_latest(bool all_keys = false);
   Task<> check_expiry(const Expiry& expiry);

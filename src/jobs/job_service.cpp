@@ -399,9 +399,10 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
   if (!options.tag.empty())
     options.snapshot = co_await store.snapshots().find_tag(options.tag, opened_by);
   if (options.snapshot) {
-    point.snapshot = co_await store.snapshots().at(*options.snapshot, opened_by, table);
+    point.snapshot =
+        co_await store.snapshots().at(*options.snapshot, opened_by, options.user, table);
   } else {
-    point.snapshot = co_await store.snapshots().latest(opened_by, options.asked);
+    point.snapshot = co_await store.snapshots().latest(opened_by, options.user, options.asked);
   }
   (co_await verified.next()).result.take();
   if (point.snapshot.stamp.epoch < options.seen.epoch) {
@@ -415,7 +416,7 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
     co_await store.client().refresh_schemas(opened_by);
   point.table = co_await store.client().find_table(std::move(table), opened_by);
   if (!options.snapshot && point.table.created > point.snapshot.epoch) {
-    point.snapshot = co_await store.snapshots().latest(opened_by);
+    point.snapshot = co_await store.snapshots().latest(opened_by, options.user);
   }
   require_table_at(point.table, point.snapshot.epoch);
   if (options.snapshot) store.view().require_kept(point.table.id, *options.snapshot);

@@ -24,6 +24,7 @@ struct ReadOptions {
   Duration waited{};         // What the client's earlier attempts took, before `timeout` began.
   Address silent;            // A node that has just left the client without an answer.
   Time asked = Time::max();  // When the request arrived, if that was earlier.
+  std::string user;          // As in Snapshot.
 };
 
 // A table at a snapshot, which stays readable while this lives.

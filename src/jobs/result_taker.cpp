@@ -101,7 +101,8 @@ Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
                 "replace, append or update",
                 save_as.table);
   }
-  ReadPoint point = co_await jobs.open(save_as.table, {.timeout = deadline_ - context_.env.now()});
+  ReadPoint point = co_await jobs.open(
+      save_as.table, {.timeout = deadline_ - context_.env.now(), .user = change_.user});
   if (point.table.created > sent_by_) {
     throw Error(
         ErrorCode::kInvalidInput,
@@ -129,7 +130,8 @@ Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
 // job reads. Where it is too late to tell that load's keys, any load refuses the save.
 Task<> ResultTaker::find_snapshot_to_check() {
   if (began_ < std::min(existing_->table.last_load, snapshot_.epoch)) {
-    Result<Snapshot> older = co_await attempt(context_.store.snapshots().at(began_, deadline_));
+    Result<Snapshot> older = co_await attempt(
+        context_.store.snapshots().at(began_, deadline_, change_.user, save_as_->table));
     if (!older) co_return;
     snapshot_ = older.take();
   }
@@ -182,7 +184,7 @@ Task<> ResultTaker::begin_load() {
     // As after a purge. A newer snapshot will do, since any write in between refuses the save.
     if (!page && page.error().code() == ErrorCode::kSnapshotExpired) {
       const Epoch expired = existing_->snapshot.epoch;
-      existing_->snapshot = co_await context_.store.snapshots().latest(deadline_);
+      existing_->snapshot = co_await context_.store.snapshots().latest(deadline_, change_.user);
       if (existing_->snapshot.epoch > expired) continue;
     }
     Page keys = page.take();

@@ -5,7 +5,7 @@ namespace chunkwise::jobs {
 Task<TableChanges> find_changes(StoreNode& store, ReadPoint since, KeyInterval keys) {
   const Epoch after = since.snapshot.epoch;
   ReadPoint latest = since;
-  latest.snapshot = co_await store.snapshots().latest(latest.deadline);
+  latest.snapshot = co_await store.snapshots().latest(latest.deadline, since.snapshot.user);
   co_await store.client().reach(latest.snapshot.epoch, latest.deadline);
   latest.table = co_await store.client().find_table(latest.table.id, latest.deadline);
   store.view().layout().require_not_emptied(latest.table.id, keys, after);

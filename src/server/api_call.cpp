@@ -278,7 +278,8 @@ Task<ReadPoint> ApiCall::open_table() const {
   ReadOptions options{.seen = parse_seen(std::string(request.header("chunkwise-seen"))),
                       .timeout = timeout_,
                       .silent = Address(request.header("chunkwise-silent")),
-                      .asked = started_};
+                      .asked = started_,
+                      .user = user};
   if (const std::string snapshot = text("snapshot"); is_tag_name(snapshot)) {
     options.tag = snapshot;
   } else if (const auto epoch = number("snapshot")) {

@@ -486,7 +486,8 @@ Task<ReadPoint> JobBackups::reopen(JobEntry& job) {
       ReadPoint opened =
           co_await jobs_.open(job.summary.table, {.snapshot = job.summary.snapshot,
                                                   .timeout = job.deadline - env_.now(),
-                                                  .waited = env_.now() - job.started});
+                                                  .waited = env_.now() - job.started,
+                                                  .user = job.summary.user});
       opened.sample = job.summary.sample;
       co_await opener_.open(job.summary.user, job.tables, job.origin, opened);
       co_return opened;

@@ -483,12 +483,9 @@ std::optional<Error> JobBook::ban_on(const JobEntry& job) const {
   bool is_forbidden = user != kRootUser && layout.users().named(user) == nullptr;
   for (const TableId id : job.tables) {
     const TableInfo* const table = layout.table(id);
-    if (table == nullptr && snapshot < layout.last_purge_of_dropped(id))
-      return table_dropped_error();
-    if (table == nullptr) continue;
-    is_forbidden |= access_.right_on(user, id) < Right::kRead;
-    if (snapshot < table->last_purge.snapshot && !layout.is_tagged(snapshot, id))
-      return purged_error(*table, snapshot);
+    if (layout.is_purged(snapshot, id))
+      return table == nullptr ? table_dropped_error() : purged_error(*table, snapshot);
+    is_forbidden |= table != nullptr && access_.right_on(user, id) < Right::kRead;
   }
   if (!is_forbidden) return std::nullopt;
   return Error(ErrorCode::kCancelled,

@@ -306,8 +306,9 @@ void Replica::mark_damaged(const Error& cause) {
 }
 
 Epoch Replica::horizon() const {
-  return std::min(std::max(store_->retention_, store_->retention_of(label_.table).purged),
-                  flushed());
+  return std::min(
+      std::max(store_->retention_epoch(label_.table), store_->retention_of(label_.table).purged),
+      flushed());
 }
 
 MergeRules Replica::merge_rules(size_t first) const {

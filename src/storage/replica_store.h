@@ -183,6 +183,9 @@ class ReplicaStore {
   // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
   ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
   const TableRetention& retention_of(TableId table) const;
+  Epoch retention_epoch(TableId table) const {
+    return std::min(retention_, retention_of(table).leased);
+  }
   // For a merge or a copy, whose files belong to no replica yet: while the result lives, they may
   // hold versions that only snapshots below `horizon` see.
   std::shared_ptr<void> note_writing(TableId table, Epoch horizon);
@@ -210,6 +213,7 @@ class ReplicaStore {
   std::vector<FoundPart> found_parts_;
   ByteCount counted_bytes_;
   Epoch retention_;
+  Epoch oldest_leased_ = kNotLeased;  // Of `tables_`.
   std::map<TableId, TableRetention> tables_;
   Watch<Epoch> tables_epoch_;
   std::multiset<std::pair<TableId, Epoch>> writing_;

@@ -66,12 +66,15 @@ void ReplicaStore::set_retention(Epoch epoch) {
 void ReplicaStore::set_tables(std::map<TableId, TableRetention> tables) {
   std::swap(tables, tables_);
   std::set<TableId> freer;  // More of their versions may go.
+  oldest_leased_ = kNotLeased;
   for (const auto& [id, table] : tables_) {
+    oldest_leased_ = std::min(oldest_leased_, table.leased);
     if (table.purged > tables[id].purged) freer.insert(id);
     if (table.purged) purge_due_.notify();
   }
   for (const auto& [id, before] : tables) {
     if (!std::ranges::includes(retention_of(id).tags, before.tags)) freer.insert(id);
+    if (retention_of(id).leased > before.leased) freer.insert(id);
     // A purge outlives its table.
     if (before.purged) tables_.try_emplace(id, TableRetention{.purged = before.purged});
   }

@@ -7,12 +7,15 @@
 
 namespace chunkwise {
 
+inline constexpr Epoch kNotLeased{UINT64_MAX};
+
 // What the log says of one table.
 struct TableRetention {
   Expiries expiries;
   Epoch expiries_since;  // Some that only earlier epochs need may be missing.
   TaggedEpochs tags;
-  Epoch purged;  // No file may go on holding what only earlier snapshots see.
+  Epoch purged;               // No file may go on holding what only earlier snapshots see.
+  Epoch leased = kNotLeased;  // It stays readable from there, whatever the retention epoch.
 };
 
 // A replica's files hold no version that only snapshots below `horizon` see, but for these tags.

@@ -186,8 +186,9 @@ Task<> Upkeep::tend_mappings() {
 }
 
 bool Upkeep::may_need_compaction(const Replica& replica) const {
-  return !replica.layers_.empty() && (store_.retention_ >= replica.tidy_below_ ||
-                                      !store_.retention_of(replica.label_.table).expiries.empty());
+  return !replica.layers_.empty() &&
+         (store_.retention_epoch(replica.label_.table) >= replica.tidy_below_ ||
+          !store_.retention_of(replica.label_.table).expiries.empty());
 }
 
 // Fewer layers make faster scans, but under heavy writes they would cost more than all else.
@@ -231,12 +232,17 @@ uint64_t Upkeep::most_open_bytes() const {
 // which slows scans. So it stands in for the bottom.
 std::optional<LayerRange> Upkeep::spare_updated(const Replica& replica, LayerRange range) {
   constexpr size_t kMostSparedLayers = 6;
-  std::erase_if(updated_, [&](const auto& file) { return file.second <= store_.retention_; });
+  std::erase_if(updated_, [&](const auto& file) {
+    return file.second <= std::min(store_.retention_, store_.oldest_leased_);
+  });
   if (updated_.empty()) return range;
   const std::span layers(replica.layers_);
   const size_t bottom = count_bottom_layers(layers);
   for (size_t index = range.end; index-- > std::max(bottom, range.begin);) {
-    if (!updated_.contains(layers[index].file)) continue;
+    const auto updated = updated_.find(layers[index].file);
+    if (updated == updated_.end() ||
+        updated->second <= store_.retention_epoch(replica.label_.table))
+      continue;
     if (index > bottom + kMostSparedLayers) break;
     const auto above =
         plan_compaction(layers.subspan(index), store_.settings_.compaction_percent, {});

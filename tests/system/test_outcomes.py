@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -41,6 +42,20 @@ def test_a_write_whose_database_is_closed_before_its_retry(shared_cluster, link,
         link.db.close()
         link.caught().cut()
         assert isinstance(writing.exception(), chunkwise.OutcomeUnknown)
+
+
+def test_a_write_that_a_save_holds_up_gets_the_time_to_wait_for_it(link, numbers):
+    words = b"a save is about to commit among the write's keys"
+    held = reply(503, b'{"error": {"code": "Unavailable", "message": "%b"}}' % words)
+    timeouts = []
+
+    def answer(request):
+        timeouts.extend(map(float, re.findall(rb"/write\?\S*timeout=([\d.]+)", request)))
+        return b"Chunkwise-More-Time: true" in request and held
+
+    link.answer = answer
+    link.db.table(numbers.name).write({"n": 3})
+    assert sum(timeouts) > 3.99  # An attempt waits for half of its own.
 
 
 def test_a_purge_that_is_refused_while_it_is_watched(shared_cluster, link, numbers):

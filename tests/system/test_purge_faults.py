@@ -266,6 +266,33 @@ def test_a_dropped_tables_result_stays_unless_that_table_was_purged(start_cluste
     assert "person 5" in report(cluster, 0, job).get("value", [])
 
 
+def test_a_result_at_a_tag_outlives_a_purge_and_then_a_drop(start_cluster):
+    db = with_table(start_cluster(1, **QUICK)).connect()
+    db.tag("q4")
+    db.users.add("ann")
+    job = db.table("t").submit(
+        chunkwise.Source("def f(t): return sum(1 for r in t)", "f"), snapshot="q4"
+    )
+    assert job.result() == 10
+    db.table("t").purge()
+    db.drop_table("t")
+    assert db.job(job.id).result() == 10
+
+
+def test_a_key_at_which_a_range_once_began_goes(start_cluster):
+    cluster = start_cluster(1, merge_after="1s", snapshot_retention="3s", **QUICK)
+    people = cluster.connect().create_table("people", COLUMNS, KEY)
+    records = rows(["bob", "mia_gone", "tom"])
+    keys = [{name: record[name] for name in KEY} for record in records]
+    assert "error" not in ask(cluster, "POST", "people/presplit?ranges=3", keys)
+    people.load(records)
+    people.delete(prefix="mia_gone")
+    people.purge()
+    wait_until(lambda: ask(cluster, "GET", "people")["ranges"] == 1)
+    people.purge()
+    assert not files_with(cluster.folder, "mia_gone")
+
+
 def test_a_new_member_of_the_log_gets_no_erased_key(start_cluster):
     cluster = start_cluster(4, **QUICK)
     people = make_people(cluster)

@@ -298,7 +298,6 @@ def test_a_strangers_tag_stops_no_purge_and_keeps_his_own_table(start_cluster):
         own.purge()
 
 
-@pytest.mark.known_issue("hole-372")
 def test_a_strangers_job_keeps_no_old_versions_of_other_tables(start_cluster):
     cluster = start_cluster(1, node_memory_bytes="1G", snapshot_retention="1s")
     ours = cluster.connect().create_table("ours", {"id": "int"}, "id")
@@ -310,4 +309,4 @@ def test_a_strangers_job_keeps_no_old_versions_of_other_tables(start_cluster):
         ours.write([{"id": 1}])
         return cluster.status()["oldest_snapshot"] > old
 
-    wait_until(has_expired, 8)
+    wait_until(has_expired)

@@ -72,10 +72,7 @@ def test_a_tag_keeps_only_the_expired_records_that_it_sees(start_cluster):
     wait_until(lambda: other.write([{"id": 0}]) and segment_bytes(cluster) < 500_000)
 
 
-REFUSED = pytest.mark.known_issue("promise-400", raises=chunkwise.SnapshotExpired)
-
-
-@pytest.mark.parametrize("other_key_changes", [False, pytest.param(True, marks=REFUSED)])
+@pytest.mark.parametrize("other_key_changes", [False, True])
 def test_a_save_at_an_old_tag_is_made_if_its_keys_have_not_changed(
     start_cluster, other_key_changes
 ):

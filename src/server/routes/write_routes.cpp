@@ -163,7 +163,13 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
   const auto write_as = [&](BatchId own, WriteBatch sent) {
     return write_or_recall(call, table,
-                           {table.id, own, std::move(sent), call.user, call.token_digest()},
+                           {table.id,
+                            own,
+                            std::move(sent),
+                            call.user,
+                            call.token_digest(),
+                            {},
+                            call.request.header("chunkwise-more-time") == "true"},
                            clients_id.has_value());
   };
   const auto write_once = [&]() -> Task<Epoch> {
