@@ -660,3 +660,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [Three leads on rights and erasure that were no bugs](leads-on-rights-and-erasure.md)
 - [loss-683: A drop took kept results that a purge had spared](loss-683-a-drop-takes-results-that-a-purge-spared.md)
 - [promise-682: A write from Python ended a save's hold after 0.3 s](promise-682-a-write-ends-a-hold-early.md)
+- [promise-753: Indexes and slices built a whole second table](promise-753-indexes-built-a-second-table.md)
+- [wrong-750: Under groupby, a generator's ending ran out of turn](wrong-750-ending-under-groupby.md)
+- [wrong-751: Models closed a generator at another time](wrong-751-generators-closed-at-another-time.md)
+- [wrong-752: A table's text was an address](wrong-752-table-as-text.md)

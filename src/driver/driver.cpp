@@ -180,7 +180,8 @@ class Job {
             second_tables.open(second, request_.sources.back().module, *context);
       }
       check_parameters(function, parameters, source_);
-      outcome_.value = send_value(function(table.object(), **parameters), table, *records);
+      outcome_.value =
+          send_value(function(Table::as_argument(table.object()), **parameters), table, *records);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;
       if (error.matches(PyExc_MemoryError)) throw out_of_memory(innermost_frame(error));

@@ -8,7 +8,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "driver/guard/guards.h"
-#include "frontend/hooks/table_object.h"
+#include "frontend/hooks/positions.h"
 
 namespace chunkwise {
 namespace {
@@ -134,15 +134,15 @@ py::object SecondTables::open(const SecondTable& table, const std::string& modul
   py::handle(PyModule_GetDict(names.ptr()))[maker_name(table).c_str()] =
       record_maker(make_second_record_class(table.schema, true));
   const py::object generator = names.attr(generator_name(table).c_str());
-  const auto iterate = [generator, opened = std::weak_ptr(opened)] {
+  const auto open = [opened = std::weak_ptr(opened)] {
     if (opened.expired())
       throw Error(ErrorCode::kRefused, "the table was used after its job ended");
-    return generator(iterator_over(open_stream(opened.lock()->context)));
+    return open_stream(opened.lock()->context);
   };
-  py::object object = NativeType<Table>::make({.iterate = iterate});
+  const py::object object = second_table({open, generator, &table.schema});
   // Each loop makes its own records, which such a job could tell apart.
   const std::optional<RareFeature>& feature = current_run().rare_feature;
-  return feature && feature->sees_identity ? Table::as_list(object) : object;
+  return feature && feature->sees_identity ? Table::as_list(object) : Table::as_argument(object);
 }
 
 }  // namespace chunkwise

@@ -93,7 +93,7 @@ Largest find_largest(PyFrameObject* innermost) {
     auto* const frame = reinterpret_cast<PyFrameObject*>(next.ptr());
     // The variables of models and libraries would mean nothing to the analyst.
     const auto filename = next.attr("f_code").attr("co_filename").cast<std::string>();
-    if (!current_run().source.owns_file(filename)) continue;
+    if (!current_run().source.owns_file(filename) || filename == kSecondTablesFile) continue;
     // A lambda that has only just begun may be on a made-up line.
     const int line = PyFrame_GetLineNumber(frame);
     if (largest.line == 0 && line > 0 && std::cmp_less(line, kLambdaLineBase)) largest.line = line;

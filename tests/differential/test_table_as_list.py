@@ -63,3 +63,53 @@ def test_adding_a_table_to_a_list_leaves_other_loops_parallel(line):
         job(f"rows = []\n{line}\nreturn sum(t.small for t in txns)"), tables.awkward()
     )
     assert run.passes[-1]["mode"] == "parallel"
+
+
+TEXTS = """\
+import dataclasses, json, pprint, reprlib, string
+@dataclasses.dataclass
+class Report:
+    rows: object = None
+def job(txns):
+    r = Report()
+    r.rows = %s
+    try:
+        return %s
+    except TypeError as error:
+        return str(error)
+"""
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "txns",
+        "txns[20:]",
+        "list(txns)",
+        "[t.seq for t in txns]",
+        "sorted(t.seq for t in txns)",
+        "{t.seq: t.small for t in txns}",
+        "{t.seq: t.small for t in txns}.items()",
+        "{t.seq for t in txns}",
+    ],
+)
+@pytest.mark.parametrize(
+    "text",
+    [
+        "print(r.rows)",
+        "f'{r.rows}', f'{r.rows!a:.50}', '%s' % (r.rows,)",
+        "f'{r.rows:>9}'",
+        "'{0.rows}'.format(r), repr(r)",
+        "string.Template('$rows').substitute(vars(r))",
+        # The reference's records are no dicts, so only what is around them is compared.
+        "json.dumps(r.rows, default=str)[0]",
+        "json.dumps(vars(r), default=str)[:10]",
+        "json.dumps(r, default=lambda o: getattr(o, '__dict__', None) or str(o))[:10]",
+        "pprint.pformat(r.rows, width=5).count('},\\n')",
+        "pprint.pformat(r, width=5).count('},\\n')",
+        "reprlib.repr(r.rows)",
+        "[].index(r)",
+    ],
+)
+def test_its_text_is_that_of_what_it_stands_for(rows, text):
+    harness.check(TEXTS % (rows, text), tables.awkward(60), cuts=[4], thresholds=(0,))

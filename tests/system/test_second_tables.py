@@ -1,5 +1,7 @@
 """A Table as a parameter is a second table in the job."""
 
+import bisect
+import json
 from collections import Counter, defaultdict, namedtuple
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -52,6 +54,10 @@ def concatenated(txns, accounts, labels):
     return [r.id for r in labels + txns][::7], len([0] + accounts + labels)
 
 
+def as_text(txns, accounts, labels):
+    return json.dumps(labels, default=lambda c: str(c)[:20])
+
+
 JOINS = abroad, payees_homes, labelled
 
 
@@ -87,13 +93,33 @@ def tables(start_cluster, request):
 def test_jobs_get_cpythons_answers_on_lists(tables):
     txns, others = tables
     lists = {name: list(table.scan()) for name, table in others.items()}
-    for function in *JOINS, records_in_the_other_loop, like_a_list, concatenated:
+    for function in *JOINS, records_in_the_other_loop, like_a_list, concatenated, as_text:
         job = txns.submit(function, others)
         assert repr(job.result()) == repr(function(list(txns.scan()), **lists)), function
         if function in JOINS:
             ways = {(each["mode"], each["engine"]) for each in job.receipt["passes"]}
             assert ways == {("parallel", "native")}, (function, job.receipt)
             assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
+
+
+def by_position(_, big):
+    place = bisect.bisect_left(big, "0123456", key=lambda t: t.name)
+    rest = big[50_001:170_000]
+    return place, len(rest), rest[-1].n, sum(t.n for t in rest), sum(t.n for t in big)
+
+
+def test_indexes_and_slices_do_not_build_a_long_second_table(table, numbers):
+    big = table({"n": "int", "name": "str"}, "name")
+    big.load({"n": n, "name": f"{n:07}"} for n in range(180_000))
+    job = numbers.submit(by_position, {"big": big})
+    assert job.result() == by_position([], list(big.scan()))
+    # A loop over a table that has been built is no pass.
+    line = by_position.__code__.co_firstlineno + 3
+    last = [each for each in job.receipt["passes"] if each["line"] == line][-2:]
+    assert [(each["mode"], each["records"]) for each in last] == [
+        ("parallel", 119_999),
+        ("parallel", 180_000),
+    ]
 
 
 Fee = namedtuple("Fee", "usd")

@@ -280,13 +280,20 @@ class HookedCall {
     Stage stage{.model = name_, .out_of_step = model.errors_differ};
     stage.drops_result = std::any_of(arguments_.begin(), arguments_.end(), ends_with_value);
     py::list given;
+    py::list iterators;
     for (const py::handle argument : arguments_) {
       const bool is_held = streams_entries(argument);
       if (is_held && stage.out_of_step) stage.check = check_of_source(argument, name_);
       // All but chain make their iterators at once, which then notice a change of size.
       const bool starts = is_held && !is_held_list(argument) && name_ != Operation::kItertoolsChain;
       given.append(starts ? py::object(py::iter(argument)) : argument);
+      if (PyIter_Check(argument.ptr()) != 0) iterators.append(argument);
     }
+    for (const auto [name, value] : keywords_) {
+      if (PyIter_Check(value.ptr()) != 0) iterators.append(value);
+    }
+    stage.reads_iterator = !iterators.empty();
+    if (current_run().may_see_closing) stage.sources = iterators;
     stage.generator = model.function(*given, **keywords_);
     return make_shell(py::type::handle_of(real), NativeType<Stage>::make(std::move(stage)));
   }
@@ -304,7 +311,7 @@ class HookedCall {
       return run_model();
     } catch (const py::error_already_set& error) {
       const bool gave_up = error.matches(Models::get().helper("Unfaithful"));
-      if (job_interrupted() || !(gave_up || errors_differ || is_converted_stop(error))) throw;
+      if (job_interrupted() || !(gave_up || errors_differ || betrays_model(error))) throw;
       give_up_model(PyUnicode_Check(function_.ptr()) ? kComprehensions : name_);
     }
   }

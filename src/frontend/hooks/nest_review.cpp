@@ -4,6 +4,7 @@
 
 #include "analysis/lazy/results.h"
 #include "analysis/survey.h"
+#include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/source/effects.h"
@@ -115,8 +116,11 @@ void review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
     Stage* stage = nest[level].out_of_step;
     if (stage == nullptr) continue;
     stage->approved = loop != nullptr && loop->must_keep_step != level &&
-                      !may_see_group_read_ahead(nest[level], *loop);
+                      !may_see_group_read_ahead(nest[level], *loop) &&
+                      std::ranges::all_of(std::span(nest).first(level), may_end_early);
     if (!stage->approved) give_up_model(stage->model);
+    stage->hides_resumption |=
+        !std::ranges::all_of(std::span(nest).first(level), asks_after_each_item);
   }
 }
 

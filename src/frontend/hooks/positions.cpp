@@ -23,8 +23,7 @@ Py_ssize_t longest() {
   return static_cast<Py_ssize_t>(JobTable::longest_built_list);
 }
 
-Key key_of(py::handle record) {
-  const Schema& schema = current_run().schema;
+Key key_of(py::handle record, const Schema& schema) {
   std::vector<Value> fields(schema.columns.size());
   for (const ColumnIndex column : schema.key) {
     fields[column] = scalar_to_value(record.attr(schema.columns[column].name.c_str()));
@@ -35,20 +34,29 @@ Key key_of(py::handle record) {
 // For Table::iterate.
 struct Between {
   KeyInterval keys;
+  std::optional<SecondReader> second;  // None for the job's own table.
+
+  const Schema& schema() const { return second ? *second->schema : current_run().schema; }
 
   py::object operator()() const {
-    std::unique_ptr<RecordStream> stream = current_run().open();
+    std::unique_ptr<RecordStream> stream = second ? second->open() : current_run().open();
     dynamic_cast<KeyedStream&>(*stream).keep_to(keys);
-    return iterator_over(std::move(stream));
+    const py::object records = iterator_over(std::move(stream));
+    return second ? second->generator(records) : records;
   }
 };
 
-// None unless its items are all the records of the job's table between two keys.
-std::optional<KeyInterval> interval_of(py::handle sequence) {
+// Stands for a list of those records. `length` is null if it is not known.
+py::object table_between(Between extent, py::object length = {}) {
+  return NativeType<Table>::make({.iterate = std::move(extent), .length = std::move(length)});
+}
+
+Between extent_of(py::handle sequence) {
   const auto& iterate = NativeType<Table>::of(sequence.ptr()).iterate;
-  if (!iterate) return KeyInterval();
+  if (!iterate) return {};
   const auto* const between = iterate.target<Between>();
-  return between != nullptr ? std::optional(between->keys) : std::nullopt;
+  CW_CHECK(between != nullptr);
+  return *between;
 }
 
 // The items around the one that was last indexed.
@@ -69,24 +77,23 @@ std::map<PyObject*, Window>& windows() {
 py::object item_at(py::handle sequence, Py_ssize_t position, Py_ssize_t size) {
   Window& window = windows()[sequence.ptr()];
   window.table = py::reinterpret_borrow<py::object>(sequence);
-  const std::optional<KeyInterval> all = interval_of(sequence);
   const py::object gather = Models::get().helper("gather_every");
   const Py_ssize_t width = longest() / kWindowsInLongestList + 1;
   const Py_ssize_t start = position / width * width;
   if (window.items && window.start == start) return window.items[py::int_(position - start)];
   if (++window.passes <= kMostWholePasses) {
     window.items = gather(sequence, start, start + width, 1);
-  } else if (all && size > kShortTable * longest()) {
+  } else if (size > kShortTable * longest()) {
+    Between part = extent_of(sequence);
     const Py_ssize_t stride = (size / longest() / width + 1) * width;
     for (const py::handle record :
          window.fences.empty() ? gather(sequence, 0, size, stride) : py::list()) {
-      window.fences.push_back(key_of(record));
+      window.fences.push_back(key_of(record, part.schema()));
     }
-    KeyInterval keys = *all;
-    keys.begin = window.fences[start / stride];
+    part.keys.begin = window.fences[start / stride];
     if (start / stride + 1 < std::ssize(window.fences))
-      keys.end = window.fences[start / stride + 1];
-    window.items = gather(table_between(keys), start % stride, start % stride + width, 1);
+      part.keys.end = window.fences[start / stride + 1];
+    window.items = gather(table_between(part), start % stride, start % stride + width, 1);
   } else {
     return {};
   }
@@ -100,8 +107,7 @@ py::object positions_in(py::handle sequence, py::handle slice) {
 
 // Null unless it is long, and of neighbouring records.
 py::object stretch_of(py::handle sequence, const py::object& positions) {
-  std::optional<KeyInterval> keys = interval_of(sequence);
-  if (!keys || !py::int_(1).equal(py::object(positions.attr("step"))) ||
+  if (!py::int_(1).equal(py::object(positions.attr("step"))) ||
       std::cmp_less_equal(py::len(positions), longest()) ||
       current_run().banned.contains(kStretches) || !CW_OPTIMISE("table_stretches")) {
     return {};
@@ -110,9 +116,10 @@ py::object stretch_of(py::handle sequence, const py::object& positions) {
   if (positions.attr("stop").cast<size_t>() < py::len(sequence))
     ends.append(positions.attr("stop"));
   const py::list records = Models::get().helper("items_at")(sequence, ends);
-  keys->begin = key_of(records[0]);
-  if (records.size() > 1) keys->end = key_of(records[1]);
-  return table_between(*keys, py::int_(py::len(positions)));
+  Between part = extent_of(sequence);
+  part.keys.begin = key_of(records[0], part.schema());
+  if (records.size() > 1) part.keys.end = key_of(records[1], part.schema());
+  return table_between(part, py::int_(py::len(positions)));
 }
 
 // Whether no code of the job's runs to make ints of its parts.
@@ -124,8 +131,8 @@ bool is_plain_slice(py::handle slice) {
 
 }  // namespace
 
-py::object table_between(const KeyInterval& keys, py::object length) {
-  return NativeType<Table>::make({.iterate = Between{keys}, .length = std::move(length)});
+py::object second_table(SecondReader reader) {
+  return table_between({.second = std::move(reader)});
 }
 
 bool is_table_view(py::handle object) {
@@ -133,7 +140,7 @@ bool is_table_view(py::handle object) {
 }
 
 bool is_of_jobs_table(py::handle table) {
-  return interval_of(table).has_value();
+  return !extent_of(table).second;
 }
 
 py::object copy_as_view(py::handle source) {

@@ -1,4 +1,4 @@
-// Items of the table, or of a *stretch* of it, by their positions. Passes count their way to them,
+// Items of a table, or of a *stretch* of it, by their positions. Passes count their way to them,
 // so the rest are never built. For the driver's thread only.
 #pragma once
 
@@ -13,8 +13,13 @@ class KeyedStream : public RecordStream {
   virtual void keep_to(const KeyInterval& keys) = 0;  // Before its first record.
 };
 
-// Stands for a list of the table's records between two keys. `length` is null if it is not known.
-py::object table_between(const KeyInterval& keys, py::object length = {});
+struct SecondReader {
+  JobTable::Open open;
+  py::object generator;  // Makes the job's records from an iterator over the stored ones.
+  const Schema* schema = nullptr;
+};
+
+py::object second_table(SecondReader reader);
 // Whether it is a stretch or a second table.
 bool is_table_view(py::handle object);
 bool is_of_jobs_table(py::handle table);

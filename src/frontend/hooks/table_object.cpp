@@ -6,8 +6,10 @@
 #include "base/error.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/nans.h"
+#include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/positions.h"
 #include "frontend/hooks/shell.h"
@@ -148,6 +150,20 @@ PyObject* copy_table(PyObject* self, PyObject* memo) {
   });
 }
 
+// json, pprint and their like write a list otherwise than any other object, so the list's text
+// would not do. All the records are needed anyway.
+PyObject* represent_table(PyObject* self) {
+  if (!the_run()) return PyBaseObject_Type.tp_repr(self);
+  return for_python([&] {
+    if (!current_run().banned.contains(kTableObjects)) give_up_model(kTableObjects);
+    return py::repr(Table::as_list(self));
+  });
+}
+
+PyObject* format_table(PyObject* self, PyObject* spec) {
+  return PyObject_Length(spec) == 0 ? PyObject_Str(self) : PyObject_Format(py::list().ptr(), spec);
+}
+
 // No handler of the job's may take this for an error that a list would raise too.
 PyObject* refuse(std::string_view change) {
   return for_python([&]() -> py::object {
@@ -186,6 +202,8 @@ PyObject* attribute_of_table(PyObject* self, PyObject* name) {
   return for_python([&] { return py::getattr(Table::as_list(self), name); });
 }
 
+uint64_t ended_loops = 0;
+
 PyObject* next_of_link(PyObject* self) {
   LoopLink& link = NativeType<LoopLink>::of(self);
   const LoopLink* const reader = LoopLink::innermost;
@@ -194,12 +212,19 @@ PyObject* next_of_link(PyObject* self) {
   link.outer = std::exchange(LoopLink::innermost, &link);
   PyObject* item = Py_TYPE(link.iterator.ptr())->tp_iternext(link.iterator.ptr());
   LoopLink::innermost = link.outer;
+  if (item == nullptr) ++ended_loops;
   return item;
 }
 
 // `yield from` looks here for send, throw and close.
 PyObject* attribute_of_link(PyObject* self, PyObject* name) {
   return PyObject_GetAttr(NativeType<LoopLink>::of(self).iterator.ptr(), name);
+}
+
+// Most iterators hold their sources for life.
+bool lets_go_when_spent(const Stage& stage) {
+  return among(stage.model, {"itertools.islice", "itertools.chain", "itertools.chain.from_iterable",
+                             "itertools.pairwise", "itertools.batched"});
 }
 
 PyObject* next_of_stage(PyObject* self) {
@@ -213,16 +238,27 @@ PyObject* next_of_stage(PyObject* self) {
       const uint64_t before = std::exchange(stage.asker, asker);
       if (before != 0 && before != asker) give_up_model(stage.model);
     }
+    auto& unsettled = current_run().put_off_loops;
+    if (std::exchange(stage.is_ahead, false)) unsettled.extract(stage.model);
+    const uint64_t ended = ended_loops;
     auto item = py::reinterpret_steal<py::object>(PyIter_Next(stage.generator.ptr()));
+    stage.hides_resumption |= ended != ended_loops;
+    // If the loop leaves now, CPython's iterator still has the rest of the group.
+    stage.is_ahead = item && stage.out_of_step && stage.reads_iterator && stage.hides_resumption;
+    if (stage.is_ahead) unsettled.insert(stage.model);
     const bool for_loop =
         LoopLink::innermost != nullptr && LoopLink::innermost->iterator.ptr() == self;
     if (stage.out_of_step && PyErr_Occurred() == nullptr && !(for_loop && stage.approved))
       give_up_model(stage.model);
     if (stage.check && PyErr_Occurred() == nullptr) stage.check();
-    if (item || PyErr_Occurred() == nullptr) return item;
+    if (item) return item;
+    if (PyErr_Occurred() == nullptr) {
+      if (lets_go_when_spent(stage)) stage.sources = {};
+      return item;
+    }
     stage.failed = true;
     py::error_already_set error;
-    if (stage.out_of_step || is_converted_stop(error)) give_up_model(stage.model);
+    if (stage.out_of_step || betrays_model(error)) give_up_model(stage.model);
     throw error;
   });
 }
@@ -307,7 +343,8 @@ std::vector<PyType_Slot> Table::slots() {
   static PyNumberMethods of_lists{.nb_inplace_add = add_to_list_in_place};
   PyList_Type.tp_as_number = &of_lists;
   static std::array methods = {method<copy_table>("__copy__", METH_NOARGS),
-                               method<copy_table>("__deepcopy__", METH_O), PyMethodDef{}};
+                               method<copy_table>("__deepcopy__", METH_O),
+                               method<format_table>("__format__", METH_O), PyMethodDef{}};
   return {{Py_tp_methods, methods.data()},
           slot<iterate_table>(Py_tp_iter),
           slot<table_length>(Py_sq_length),
@@ -320,6 +357,7 @@ std::vector<PyType_Slot> Table::slots() {
           slot<refuse_growth<PyObject*>>(Py_sq_inplace_concat),
           slot<refuse_growth<Py_ssize_t>>(Py_sq_inplace_repeat),
           slot<attribute_of_table>(Py_tp_getattro),
+          slot<represent_table>(Py_tp_repr),
           slot<compare_table>(Py_tp_richcompare),
           slot<hash_table>(Py_tp_hash)};  // A cached function may be given it.
 }
@@ -328,6 +366,11 @@ py::object Table::as_list(py::handle table) {
   py::object& items = NativeType<Table>::of(table.ptr()).items;
   if (!items) items = Models::get().helper("to_list")(table);
   return items;
+}
+
+py::object Table::as_argument(py::handle table) {
+  return current_run().banned.contains(kTableObjects) ? as_list(table)
+                                                      : py::reinterpret_borrow<py::object>(table);
 }
 
 void refuse_if_table_is_blamed(const py::error_already_set& error) {
@@ -384,9 +427,10 @@ void give_up_model(std::string name) {
   throw ModelUnfaithful{std::move(name)};
 }
 
-bool is_converted_stop(const py::error_already_set& error) {
-  return error.matches(PyExc_RuntimeError) &&
-         py::isinstance(error.value().attr("__cause__"), PyExc_StopIteration);
+bool betrays_model(const py::error_already_set& error) {
+  return current_run().may_see_closing ||
+         (error.matches(PyExc_RuntimeError) &&
+          py::isinstance(error.value().attr("__cause__"), PyExc_StopIteration));
 }
 
 uint64_t Asker::identity() const {
@@ -429,6 +473,7 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
   CW_CHECK(!the_run());
   the_run() = std::make_unique<TableRun>(
       TableRun{std::move(open), schema, source, banned, find_rare_feature(source, banned)});
+  the_run()->may_see_closing = may_see_closing(source);
   on_doubt_about_nan([] {
     if (!current_run().may_hold_copies) return true;
     interrupt_job(std::make_exception_ptr(ModelUnfaithful{kCopies}));

@@ -65,8 +65,8 @@ struct TableRun {
   std::shared_ptr<Spreader> spreader;
   std::unordered_set<const Node*> unspread;    // The loops that it could not split.
   std::unordered_set<const Node*> never_solo;  // Those that it could not run natively either.
-  // The bans of the loops that were put off, and might yet prove to raise. None may be left at the
-  // end.
+  // The bans of the loops that were put off, and might yet prove to raise, and of the stages that
+  // are ahead of their readers. None may be left at the end.
   std::multiset<std::string> put_off_loops;
   // These see to that for loops that were kept as recipes, unless a demand has.
   std::vector<std::function<void()>> owed_checks;
@@ -75,6 +75,7 @@ struct TableRun {
   HoldingCall holding;
   bool holds_any_size = false;
   bool has_spared_list = false;  // See kSparedLists.
+  bool may_see_closing = false;  // A generator of the job's may run code when it is freed.
   std::vector<CollectionNote> notes;
 };
 
@@ -97,6 +98,9 @@ inline constexpr const char* kStretches = "<stretches>";
 // The name under which it is banned to keep of a generator's state only what one reader needs.
 inline constexpr const char* kSoleReaders = "<sole readers>";
 
+// Once this is banned, the job is given lists in place of its tables.
+inline constexpr const char* kTableObjects = "<table objects>";
+
 inline constexpr Py_ssize_t kGlimpseRecords = 1000;
 
 // The table, a stretch of it (positions.h) or a second table.
@@ -106,6 +110,8 @@ struct Table {
 
   // All the items, which from then on are the truth.
   static py::object as_list(py::handle table);
+  // What the job's function is given for it.
+  static py::object as_argument(py::handle table);
 
   std::function<py::object()> iterate;  // Empty for the table itself.
   py::object length;
@@ -158,6 +164,10 @@ struct Stage {
   std::function<void()> check;
   bool drops_result = false;  // What it reads may end with a value, which the real one passes on.
   uint64_t asker = 0;         // Of one that is out of step: the run of loops that takes its items.
+  py::object sources;  // The iterators that it reads, for as long as the real one would hold them.
+  bool reads_iterator = false;    // Which, unlike a table, others may go on with.
+  bool hides_resumption = false;  // That iterator may answer them without asking the table.
+  bool is_ahead = false;          // Its model is among TableRun::put_off_loops for that reason.
   bool approved = false;
   bool failed = false;  // Unlike the real iterator, it cannot go on after an exception.
 };
@@ -167,7 +177,8 @@ std::function<void()> check_of_source(py::handle source, std::string model);
 
 [[noreturn]] void give_up_model(std::string name);
 
-// A generator turns StopIteration into RuntimeError, where what it stands for would not.
-bool is_converted_stop(const py::error_already_set& error);
+// Whether the job could tell that the error came through a model. A generator turns StopIteration
+// into RuntimeError, and a model's frame in the traceback keeps the job's generators open.
+bool betrays_model(const py::error_already_set& error);
 
 }  // namespace chunkwise

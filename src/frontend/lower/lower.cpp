@@ -235,7 +235,7 @@ std::optional<LiveLoop> Lowerer::run() {
       result_.must_keep_step = level;
   }
   const auto refuse = [](py::handle object) -> uint32_t {
-    throw NotPlainData(py::repr(object).cast<std::string>());
+    throw NotPlainData(name_for_people(object));
   };
   result_.definitions.add_class = refuse;
   result_.definitions.add_function = refuse;

@@ -131,6 +131,12 @@ class Effects {
     return std::nullopt;
   }
 
+  bool is_harmless(const Node& code) {
+    bool harmless = true;
+    walk(code, [&](const Node& node) { return harmless = harmless && allows(node); });
+    return harmless;
+  }
+
  private:
   std::vector<const Node*> bindings_of(std::string_view name) const {
     const auto [begin, end] = bindings_.equal_range(name);
@@ -300,12 +306,6 @@ class Effects {
     return harmless;
   }
 
-  bool is_harmless(const Node& code) {
-    bool harmless = true;
-    walk(code, [&](const Node& node) { return harmless = harmless && allows(node); });
-    return harmless;
-  }
-
   bool allows_call(const Node& call) {
     const Node& callee = call.at("func");
     const std::string name = library_name_of(callee);
@@ -407,6 +407,10 @@ class Effects {
 
 std::optional<Question> find_question_with_effect(const JobSource& source, Reads reads) {
   return Effects(source, reads).find();
+}
+
+bool is_harmless(const Node& code, const JobSource& source) {
+  return Effects(source, Reads::kAreInferred).is_harmless(code);
 }
 
 }  // namespace chunkwise

@@ -22,4 +22,7 @@ enum class Reads : uint8_t { kAreInferred, kMayChange };
 // One that is not known to be without effects, itself or through the code that it may run.
 std::optional<Question> find_question_with_effect(const JobSource& source, Reads reads);
 
+// Whether it changes only its own function's variables and objects, if what it reads is inferred.
+bool is_harmless(const Node& code, const JobSource& source);
+
 }  // namespace chunkwise
