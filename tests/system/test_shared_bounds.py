@@ -216,9 +216,13 @@ def endless_job_of_bob(cluster):
     [("GET /v1/jobs/{}/result", 4)] + [("POST /v1/tables/own/purge", count) for count in (1, 16)],
 )
 def test_requests_that_wait_give_up_their_memory(start_cluster, target, count):
-    cluster = start_cluster(1, node_memory_bytes="1G", request_memory_bytes=count * 500_000)
+    cluster = start_cluster(
+        1, node_memory_bytes="1G", request_memory_bytes=count * 500_000, load_timeout="60h"
+    )
     table = cluster.connect().create_table("t", {"id": "int", "s": "bytes"}, "id")
     job, head = endless_job_of_bob(cluster)
+    # A purge waits only ten seconds for a job, but an hour for this load.
+    Api(cluster).post("/v1/tables/own/stage?load=1&page=0", [{"id": 3}])
     request = f"{target.format(job.id)}?timeout=600 {head}Content-Length: 500000\r\n\r\n"
     with contextlib.ExitStack() as sockets:
         for _ in range(count):
