@@ -255,6 +255,9 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
     JobRequest request = co_await offload_if_large(
         env_, size_of(*job.request), [request = job.request] { return *request; }, Haste::kJob);
     report = co_await jobs_.run(std::move(point), job.summary.user, std::move(request));
+    if (auto& failure = report.outcome.failure; failure && failure->code == ErrorCode::kCancelled) {
+      if (const std::optional<Error> ban = ban_on(job)) failure = {ban->code(), ban->what()};
+    }
     job.has_data = has_answer(job, report.outcome) || !report.outcome.printed.empty();
     if (job.has_data) {
       Result<> allowed = co_await attempt(check_rights(job, job.deadline));

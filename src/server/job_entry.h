@@ -48,8 +48,8 @@ struct JobEntry {
   bool saves() const { return request->save_as && !request->explain; }
   // Only the log can say whether such a job has saved its result, so it is not just stopped.
   bool may_be_saved() const {
-    return request->save_as &&
-           (origin.attempt.number > 0 || progress->may_run_twice || progress->committing);
+    return request->save_as && (may_be_repeated || origin.attempt.number > 0 ||
+                                progress->may_run_twice || progress->committing);
   }
   bool has_answered() const {
     return summary.state == JobState::kDone || summary.state == JobState::kRaised;
@@ -73,6 +73,7 @@ struct JobEntry {
   bool has_packages = false;
   Origin origin;
   Promise<std::string> cancelled;  // If it may be saved, or is a copy.
+  bool may_be_repeated = false;    // Its request names its attempt at a save, and so does any copy.
   bool is_superseded = false;      // By a later attempt of its client's.
   bool is_given_up = false;        // It is here only so that its backup node learns of that.
   bool audited_running = false;

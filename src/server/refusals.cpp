@@ -14,19 +14,36 @@ bool may_be_new_save(const ApiRoute& route, const ApiCall& call) {
          call.request.header("chunkwise-resumes").empty();
 }
 
+// Of a job, by what `skim` has kept.
+bool only_reads(const Bytes& body) {
+  return body.size() < 2 * kHashedAtEachEnd && body.find("save_as") == body.npos;
+}
+
+// Gives the request at least the ends of its body.
+Task<> skim(ApiCall& call, Time deadline) {
+  if (!call.request.body.empty()) co_return;
+  auto ends = co_await until(deadline, call.connection.skim_body(kHashedAtEachEnd));
+  if (!ends) throw Error(ErrorCode::kUnavailable, "the request's body did not arrive");
+  call.request.body = std::move(*ends);
+}
+
 // Sets the open attempt of a request that was refused unread, if it can have one. Its id takes only
 // the ends of the body, so no memory is set aside. Any error but kUnavailable is one that every
 // copy gets too, as for a wrong token.
 Task<> find_attempt(const ApiRoute& route, ApiCall& call) {
   const Time deadline = std::max(call.deadline(), call.context.env.now() + kLeastTimeForBody);
   call.user = co_await call.context.access.identify(call.request.header("authorization"), deadline);
-  auto ends = co_await until(deadline, call.connection.skim_body(kHashedAtEachEnd));
-  if (!ends) throw Error(ErrorCode::kUnavailable, "the request's body did not arrive");
-  call.request.body = std::move(*ends);
-  const Bytes& body = call.request.body;
-  const bool only_reads = route.handler == routes::run_job && body.size() < 2 * kHashedAtEachEnd &&
-                          body.find("save_as") == body.npos;
-  if (!only_reads) call.open_attempt = call.change_attempt();
+  co_await skim(call, deadline);
+  if (route.handler != routes::run_job || !only_reads(call.request.body))
+    call.open_attempt = call.change_attempt();
+}
+
+// A save need not say when it began, and then only its body tells.
+Task<bool> may_be_change(const ApiRoute& route, ApiCall& call) {
+  if (is_named_change(route, call)) co_return true;
+  if (!may_be_new_save(route, call)) co_return false;
+  const Result<> skimmed = co_await attempt(skim(call, call.context.env.now() + kLeastTimeForBody));
+  co_return !skimmed || !only_reads(call.request.body);
 }
 
 Error in_doubt(const Error& error) {
@@ -50,12 +67,16 @@ Task<Error> rule_out_copies(const ApiRoute& route, ApiCall& call, bool was_read,
   const bool is_change = is_named_change(route, call);
   const bool was_admitted = !call.user.empty();
   if (!was_read) {
-    if (error.code() == ErrorCode::kUnavailable) co_return is_change ? in_doubt(error) : error;
+    if (error.code() == ErrorCode::kUnavailable) {
+      if (co_await may_be_change(route, call)) co_return in_doubt(error);
+      co_return error;
+    }
     if (route.handler == routes::run_job ? !may_be_new_save(route, call) : !is_change)
       co_return error;
     const Result<> found = co_await attempt(find_attempt(route, call));
-    if (!found && found.error().code() == ErrorCode::kUnavailable && is_change)
-      co_return in_doubt(error);
+    if (!found && found.error().code() == ErrorCode::kUnavailable) {
+      if (co_await may_be_change(route, call)) co_return in_doubt(error);
+    }
   }
   if (!call.open_attempt) co_return error;
   if (!context.joined) co_return in_doubt(error);

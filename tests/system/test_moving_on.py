@@ -119,7 +119,7 @@ def test_a_node_that_is_cut_off_gives_its_save_up(start_cluster):
         cluster.pause(1)
         cluster.pause(2)
         error = json.loads(running.result()[0])["error"]
-    assert error["code"] == "Unavailable" and "to another node" in error["message"]
+    assert error["code"] == "OutcomeUnknown" and "to another node" in error["message"]
 
 
 def test_a_command_finishes_a_save_that_was_given_up_as_it_committed(start_cluster, tmp_path):

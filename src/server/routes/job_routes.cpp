@@ -322,6 +322,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   });
   if (!started && ends_if_refused) co_await end_refused_save(call, attempt);
   const JobPtr job = started.take();
+  job->may_be_repeated = job->saves() && !call.request.header("chunkwise-attempt").empty();
   call.open_attempt.reset();
   succession.job = job->summary.id;
   end_earlier_attempts(call.context, succession);
