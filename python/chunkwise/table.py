@@ -102,6 +102,8 @@ class Table(Readable):
         deadline = time.monotonic() + timeout
         state = self._change("purge", None, timeout, wait="false")
         ask = Request("GET", f"{self._path}/purge", query={"id": self.id})
+        if "epoch" in state:
+            ask.query.update(epoch=state["epoch"], snapshot=state["snapshot"])
         with in_doubt(f"the purge of {self.name} has not finished in time, and goes on"):
             while not state["done"]:
                 if (left := deadline - time.monotonic()) <= 0:

@@ -188,9 +188,13 @@ void delete_prefix(const Target& target, const TableOptions& options) {
 void purge_table(const Target& target, const TableOptions& options) {
   const auto end = std::chrono::steady_clock::now() + from_seconds(options.timeout_seconds);
   const std::unique_ptr<ApiClient> client = target.connect();
-  const std::string path = pinned_path(*client, options.name, "purge");
+  std::string path = pinned_path(*client, options.name, "purge");
   const char separator = path.find('?') == std::string::npos ? '?' : '&';
   Json state = client->change("POST", path + separator + "wait=false", nullptr);
+  if (state.contains("epoch")) {
+    path += fmt::format("{}epoch={}&snapshot={}", separator, text_of(state["epoch"]),
+                        text_of(state["snapshot"]));
+  }
   while (state["done"] == false) {
     if (std::chrono::steady_clock::now() >= end) {
       throw Error(ErrorCode::kOutcomeUnknown, "the purge has not finished in time, and goes on: {}",

@@ -47,8 +47,10 @@ class ChunkHolder {
   // When the oldest chunk was sent that it has noted since the last call, of those from before a
   // purge that it then knew of; or kLastEpoch.
   Epoch take_oldest_late_chunk() { return std::exchange(oldest_late_, kLastEpoch); }
-  // Whether it is storing one.
-  bool has_late_chunk() const { return !storing_.empty() && is_late(*storing_.begin()); }
+  // Whether it is storing one that was sent before that purge, or has noted one since.
+  bool has_late_chunk(Epoch purge) const {
+    return oldest_late_ < purge || (!storing_.empty() && *storing_.begin() < purge);
+  }
 
   Task<ReadSlices::Reply> read_slices(ReadSlices request);
 

@@ -22,10 +22,11 @@ Purger::Purger(Env& env, Neighbours neighbours) : env_(env), node_(neighbours) {
 
 std::string Purger::awaited(Epoch epoch, TableId table) const {
   const Epoch done = table ? node_.store.last_purge(table) : node_.store.last_purge();
-  if (done >= std::min(epoch, node_.view.layout().last_purge())) {
+  epoch = std::min(epoch, node_.view.layout().last_purge());
+  if (done >= epoch) {
     // It may have become a member of the log since.
     if (!node_.member.compact_through(compacted_)) return std::string(kNewLog);
-    return node_.holder.has_late_chunk() ? "a write that has come late" : "";
+    return node_.holder.has_late_chunk(epoch) ? "a write that has come late" : "";
   }
   const auto obstacle = obstacles_.find(table);
   return obstacle == obstacles_.end() ? std::string(awaited_) : obstacle->second;
@@ -56,10 +57,11 @@ Task<> Purger::purge(Epoch epoch) {
     return !obstacles_.contains(table.id) &&
            node_.store.last_purge(table.id) < table.last_purge.epoch;
   };
-  if (!obstacles_.empty() &&
-      std::ranges::none_of(node_.view.layout().tables() | std::views::values, is_due)) {
-    co_return co_await env_.sleep(1s);
-  }
+  const auto is_rest_put_off = [&] {
+    return !obstacles_.empty() &&
+           std::ranges::none_of(node_.view.layout().tables() | std::views::values, is_due);
+  };
+  if (is_rest_put_off()) co_return co_await env_.sleep(1s);
   const auto put_off = std::views::keys(obstacles_);
   node_.holder.take_oldest_late_chunk();
   const Time trimmed = env_.now();
@@ -79,14 +81,18 @@ Task<> Purger::purge(Epoch epoch) {
         co_return !node_.store.has_earlier_manifests();
       });
   // Last, as a copy from a peer may undo it at any time.
-  co_await wait_for("its segments to be written anew, or its outdated copies to be replaced",
-                    [&]() -> Task<bool> {
-                      co_await tidy_store();
-                      // A file that has just been found again may be one.
-                      co_return !has_old_parts(trimmed) &&
-                          co_await node_.store.finish_purge(epoch,
-                                                            {put_off.begin(), put_off.end()});
-                    });
+  co_await wait_for(
+      "its segments to be written anew, or its outdated copies to be replaced",
+      [&]() -> Task<bool> {
+        co_await tidy_store();
+        // A file that has just been found again may be one.
+        if (has_old_parts(trimmed)) co_return false;
+        if (!co_await node_.store.finish_purge(epoch, {put_off.begin(), put_off.end()}))
+          co_return false;
+        // The next round does not wait for the tables that are left.
+        co_return node_.store.last_purge() >= epoch || is_rest_put_off() ||
+            node_.view.layout().last_purge() > epoch || node_.holder.has_late_chunk(epoch);
+      });
   node_.store.undo_purge(node_.holder.take_oldest_late_chunk());
   CW_PROBE("ingest.purged");
   co_await node_.store.save();

@@ -125,8 +125,9 @@ class ReplicaStore {
   Epoch last_purge() const { return last_purge_; }
   // The same for one table, whose purge need not wait for another's.
   Epoch last_purge(TableId table) const;
-  // Sets those, unless a file here, other than a staged part, may still hold what the last purge of
-  // a table that is not `put_off` was to remove. Throws kDiskFailure.
+  // Raises those towards `epoch`, for each table that is not `put_off` as far as its files allow,
+  // other than staged parts. False if a file of unknown contents is in the way. Throws
+  // kDiskFailure.
   Task<bool> finish_purge(Epoch epoch, std::set<TableId> put_off = {});
   // A file may have brought back what the purges after `epoch` removed.
   void undo_purge(Epoch epoch = {});

@@ -112,44 +112,58 @@ void ReplicaStore::undo_purge(Epoch epoch) {
 Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::set<TableId> put_off) {
   const std::set<FileId> on_disk = co_await files_.list();
   upkeep_->notice_files();
-  const auto purged = [&](TableId table) {
-    return put_off.contains(table) ? Epoch() : retention_of(table).purged;
+  if (tables_epoch_.get() < epoch || !found_parts_.empty() || has_earlier_manifests())
+    co_return false;
+  // Files that fall short of a table's last purge may still do for its earlier ones.
+  std::map<TableId, Epoch> behind;
+  const auto note_behind = [&](TableId table, Epoch clean) {
+    Epoch& least = behind.try_emplace(table, epoch).first->second;
+    least = std::min(least, clean);
   };
-  bool is_done = tables_epoch_.get() >= epoch && found_parts_.empty() && !has_earlier_manifests() &&
-                 std::ranges::all_of(
-                     writing_, [&](const auto& each) { return each.second >= purged(each.first); });
+  const auto note_file = [&](TableId table, Epoch after, const VersionSweep& sweep = {}) {
+    const TableRetention& retention = retention_of(table);
+    const Epoch clean = std::max(after, sweep.clean_through(retention));
+    if (clean < retention.purged) note_behind(table, clean);
+  };
+  for (const TableId table : put_off) {
+    note_behind(table, Epoch());
+  }
+  for (const auto& [table, horizon] : writing_) {
+    note_file(table, horizon);
+  }
   std::set<FileId> layers;
   for (const ReplicaPtr& replica : replicas_) {
-    std::ranges::transform(replica->layers_, std::inserter(layers, layers.end()), &HeldLayer::file);
-    if (!purged(replica->label_.table)) continue;
-    is_done &= replica->is_purged(retention_of(replica->label_.table));
+    const TableId table = replica->label_.table;
+    note_file(table, replica->flushed(), replica->sweep_);  // The next that it writes.
+    for (const HeldLayer& held : replica->layers_) {
+      layers.insert(held.file);
+      note_file(table, held.layer.after, replica->sweep_);
+    }
+    if (put_off.contains(table) || !retention_of(table).purged) continue;
     // Jobs would go on reading these, and so keep the files that they were made over.
     std::erase_if(replica->deltas_, [](const KeptDeltaPtr& delta) { return delta->is_worn; });
   }
   // The manifest has their bounds even if their files are gone, and says whose a damaged file is.
   for (const SavedReplica& remnant : remnants_.replicas()) {
-    const TableId table = remnant.label.table;
     for (const HeldLayer& held : remnant.layers) {
       layers.insert(held.file);
-      is_done &=
-          held.layer.after >= purged(table) || remnant.sweep.covers_purge(retention_of(table));
+      note_file(remnant.label.table, held.layer.after, remnant.sweep);
     }
   }
-  is_done &= std::ranges::all_of(on_disk, [&](FileId id) {
-    if (layers.contains(id) || staged_.contains(id)) return true;
-    const SegmentPtr segment = files_.find(id);
-    // Otherwise it cannot be read, or is about to be removed.
-    if (!segment) return files_.is_being_written(id);
-    return segment->label().after >= purged(segment->label().table);
-  });
-  if (!is_done) co_return false;
-  if (put_off.empty()) last_purge_ = epoch;
-  std::map<TableId, Epoch> before;
-  for (const TableId table : put_off) {
-    before[table] = last_purge(table);
+  for (const FileId id : on_disk) {
+    if (layers.contains(id) || staged_.contains(id)) continue;
+    if (const SegmentPtr segment = files_.find(id)) {
+      note_file(segment->label().table, segment->label().after);
+    } else if (!files_.is_being_written(id)) {
+      co_return false;  // It cannot be read, or is about to be removed.
+    }
+  }
+  if (behind.empty()) last_purge_ = epoch;
+  for (auto& [table, purge] : behind) {
+    purge = std::max(purge, last_purge(table));
   }
   partial_purge_ = epoch;
-  put_off_ = std::move(before);
+  put_off_ = std::move(behind);
   co_return true;
 }
 

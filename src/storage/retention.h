@@ -26,9 +26,14 @@ struct VersionSweep {
   bool keeps_only(const TaggedEpochs& present) const {
     return std::ranges::includes(present, tags);
   }
+  // The latest snapshot whose purge would find nothing to remove.
+  Epoch clean_through(const TableRetention& table) const {
+    const auto gone =
+        std::ranges::find_if(tags, [&](Epoch tag) { return !table.tags.contains(tag); });
+    return gone == tags.end() ? horizon : std::min(horizon, *gone);
+  }
   bool covers_purge(const TableRetention& table) const {
-    const auto is_kept = [&](Epoch tag) { return tag >= table.purged || table.tags.contains(tag); };
-    return horizon >= table.purged && std::ranges::all_of(tags, is_kept);
+    return clean_through(table) >= table.purged;
   }
   // Makes it true of another replica's files too.
   void widen_to(const VersionSweep& other) {

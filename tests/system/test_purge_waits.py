@@ -1,6 +1,11 @@
 """A purge does not wait for what it has no need of."""
 
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
+from local_cluster import wait_until
 from test_erasing import files_with, rows
 from test_purge_faults import QUICK, ask, make_people
 
@@ -24,3 +29,30 @@ def test_a_dead_draft_of_several_tables_is_hurried_as_a_whole(start_cluster, oth
     people = make_people(cluster)
     people.delete(prefix="mia_of_people")
     assert people.purge(timeout=90) == [] and not files_with(cluster.folder, "mia_of_people")
+
+
+@pytest.mark.parametrize("name", ["people", "busy"])
+def test_later_purges_do_not_hold_up_a_purge(start_cluster, name):
+    cluster = start_cluster(1, **QUICK | {"node_memory_bytes": "1G"})
+    db = cluster.connect()
+    make_people(cluster).delete(prefix="mia_of_people")
+    busy = db.create_table("busy", {"id": "int", "v": "bytes"}, "id")
+    busy.load({"id": i, "v": os.urandom(100)} for i in range(600_000))
+    busy.write([{"id": -1, "v": b"mia_of_busy"}])
+    busy.delete([-1])
+    stop, purges = threading.Event(), []
+
+    def purge_again_and_again():
+        while not stop.wait(0.02):
+            busy.delete([len(purges)])
+            purges.append(ask(cluster, "POST", "busy/purge?wait=false")["snapshot"])
+
+    with ThreadPoolExecutor() as pool:
+        other = pool.submit(purge_again_and_again)
+        try:
+            wait_until(lambda: len(purges) > 5)
+            assert db.table(name).purge(timeout=100) == []
+            assert not files_with(cluster.folder, f"mia_of_{name}")
+        finally:
+            stop.set()
+        other.result()

@@ -48,6 +48,7 @@ Task<Json> describe_purge(ApiContext& context, std::string table, Purge purge) {
     }
   }
   co_return Json{{"snapshot", purge.snapshot.value},
+                 {"epoch", purge.epoch.value},
                  {"done", waiting.empty()},
                  {"waiting", waiting},
                  {"away", away}};
@@ -108,7 +109,11 @@ Task<HttpResponse> purge(ApiCall& call) {
 Task<HttpResponse> show_purge(ApiCall& call) {
   co_await call.context.store.client().refresh(call.deadline());
   const TableInfo table = co_await call.find_table();
-  co_return json_response(co_await describe_purge(call.context, table.name, table.last_purge));
+  // Whoever waits for an earlier one need not wait for all that follow it.
+  Purge purge = table.last_purge;
+  if (const auto epoch = call.number("epoch"); epoch && Epoch{*epoch} < purge.epoch)
+    purge = {Epoch{*epoch}, Epoch{call.required_number("snapshot", 0)}};
+  co_return json_response(co_await describe_purge(call.context, table.name, purge));
 }
 
 }  // namespace chunkwise::routes

@@ -55,7 +55,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/tables/*/update", routes::update, kWrite, kAuditedWithoutBody, kWriterParameters},
     {"POST", "/v1/tables/*/delete-prefix", routes::delete_prefix, kWrite, kAuditedWithoutBody},
     {"POST", "/v1/tables/*/purge", routes::purge, kTableAdmin, kAudited, "wait", 10min},
-    {"GET", "/v1/tables/*/purge", routes::show_purge, kTableAdmin},
+    {"GET", "/v1/tables/*/purge", routes::show_purge, kTableAdmin, kQuiet, "epoch snapshot"},
     {"POST", "/v1/tables/*/presplit", routes::presplit, kWrite, kQuiet, "bytes ranges"},
     {"POST", "/v1/tables/*/stage", routes::stage, kWrite, kQuiet, "load page update"},
     {"GET", "/v1/tables/*/load", routes::show_load, kWrite, kQuiet, "load"},
