@@ -47,6 +47,15 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string user, std::
   if (is_tagged()) {
     snapshot.pin = pin(tag_pins_, snapshot);
     linger(snapshot, settings_.snapshot_retention / 4);
+    // One that has been removed may be about to go.
+    const auto is_going = [&](const SnapshotTag& tag) {
+      return tag.removed && tag.snapshot == epoch;
+    };
+    if (std::ranges::any_of(view_.layout().tags() | std::views::values, is_going)) {
+      co_await renew({.snapshot = kLastEpoch}, deadline);
+      co_await client_.refresh(deadline);
+      if (!is_tagged()) snapshot.pin = co_await lease(snapshot, id(), deadline);
+    }
   }
   co_await require_second_log(epoch, deadline);
   snapshot.for_client = co_await stamp_for_client(epoch, deadline);
@@ -59,7 +68,11 @@ Task<> Snapshots::extend_to(std::span<const TableId> tables, Snapshot& snapshot,
   const auto is_kept = [&](TableId id) { return view_.layout().is_tagged(snapshot.epoch, id); };
   const auto other = std::ranges::find_if_not(tables, is_kept);
   if (other == tables.end()) co_return;
-  const std::array both{snapshot.pin, co_await lease(snapshot, *other, deadline)};
+  co_await add_lease(snapshot, *other, deadline);
+}
+
+Task<> Snapshots::add_lease(Snapshot& snapshot, TableId table, Time deadline) {
+  const std::array both{snapshot.pin, co_await lease(snapshot, table, deadline)};
   snapshot.pin = std::make_shared<std::array<std::shared_ptr<void>, 2>>(both);
 }
 

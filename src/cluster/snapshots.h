@@ -35,6 +35,8 @@ class Snapshots {
   Task<Snapshot> at(Epoch epoch, Time deadline, std::string user = {}, std::string table = {});
   // For a reader of further tables, which the tag that `at` relied on may not keep.
   Task<> extend_to(std::span<const TableId> tables, Snapshot& snapshot, Time deadline);
+  // Keeps the table's later versions too, as a tag does not. Throws kSnapshotExpired.
+  Task<> add_lease(Snapshot& snapshot, TableId table, Time deadline);
   // Throws kInvalidInput if there is none of that name.
   Task<Epoch> find_tag(std::string name, Time deadline);
   // For a page that has more after it. Keeps the snapshot for as long as the result lives, and for

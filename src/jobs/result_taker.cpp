@@ -123,6 +123,11 @@ Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
     is_fenced_from_loads_ = false;
   } else if (read_.contains(table_)) {
     co_await find_snapshot_to_check();
+    if (!context_.view.layout().is_tagged(snapshot_.epoch, table_)) co_return;
+    // The check is exact only while the changes since then are kept.
+    Result<> kept =
+        co_await attempt(context_.store.snapshots().add_lease(snapshot_, table_, deadline_));
+    if (!kept && kept.error().code() != ErrorCode::kSnapshotExpired) kept.take();
   }
 }
 
