@@ -664,3 +664,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-750: Under groupby, a generator's ending ran out of turn](wrong-750-ending-under-groupby.md)
 - [wrong-751: Models closed a generator at another time](wrong-751-generators-closed-at-another-time.md)
 - [wrong-752: A table's text was an address](wrong-752-table-as-text.md)
+- [hang-732: Later purges kept a purge from ending](hang-732-later-purges-starved-a-purge.md)
+- [hole-733: A repeat of a write put erased records back on the disks](hole-733-a-repeat-stored-erased-records.md)
+- [promise-731: A copy of a save that had been stopped was made](promise-731-a-copy-of-a-stopped-save.md)
+- [promise-734: A late reader of a removed tag lost it](promise-734-a-late-reader-lost-a-removed-tag.md)
+- [promise-735: A save just after a tag was refused](promise-735-a-save-just-after-a-tag.md)

@@ -23,6 +23,11 @@ constexpr uint64_t kMemoryOfHeldPart = 1536;
 
 }  // namespace
 
+Error closed_load_error(Epoch committed) {
+  if (!committed) return abandoned_error();
+  return {ErrorCode::kInvalidInput, "the load has already been committed"};
+}
+
 PagesSize& PagesSize::operator+=(const PagesSize& more) {
   pages += more.pages;
   parts += more.parts;
@@ -116,8 +121,7 @@ void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota
   Load& load =
       loads_.try_emplace(stage.load, Load{.table = stage.table, .touched = epoch, .user = user})
           .first->second;
-  if (load.committed) throw Error(ErrorCode::kInvalidInput, "the load has already been committed");
-  if (load.closed) throw abandoned_error();
+  if (load.closed) throw closed_load_error(load.committed);
   if (load.table != stage.table) {
     throw Error(ErrorCode::kInvalidInput, "all pages of a load must be for one table");
   }

@@ -121,4 +121,7 @@ class Loads {
   std::map<LoadId, PagesSize> sizes_;  // Of each open one's pages.
 };
 
+// For a page that comes after its load has ended.
+Error closed_load_error(Epoch committed);
+
 }  // namespace chunkwise

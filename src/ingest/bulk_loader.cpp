@@ -59,6 +59,14 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
     }
     room.take();
     if (!admitted) admitted = co_await intake_.admit(bytes, deadline);
+    // A page whose load has ended would put erased records back on the disks.
+    if (const TableInfo* now = view_.layout().table(table.id);
+        now != nullptr && now->last_purge.epoch) {
+      const LogReply reply =
+          co_await log_.query(encode(Question(AskLoadProgress{load, table.id})), deadline);
+      const auto progress = decode<AskLoadProgress::Answer>(reply.bytes);
+      if (progress.closed) throw closed_load_error(progress.committed);
+    }
     StagePage command{.load = load,
                       .table = table.id,
                       .page = page,

@@ -121,6 +121,12 @@ Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t
                                       Time deadline, Time patient_until) {
   // In this order, so that writes to a range that is down or behind leave the room to others.
   co_await wait_until_writable(batch, deadline);
+  // A repeat would put records back on the disks that a purge has erased since.
+  if (const TableInfo* table = view_.layout().table(batch.table);
+      table != nullptr && info.id.first_tried_after.value_or(Epoch()) < table->last_purge.epoch) {
+    if (const std::optional<Epoch> epoch = co_await client_.recall(info.id, deadline))
+      co_return BatchOutcome{BatchFate::kCommitted, *epoch};
+  }
   co_await credits_.pace(batch.table, bytes, deadline);
   const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
   Future<BatchOutcome> decided =
@@ -152,6 +158,7 @@ Task<> Intake::wait_until_writable(const TableBatch& batch, Time deadline) {
   // Chunks that are stored while the log is down would pile up on the holders, as orphans.
   if (log_in_doubt_) {
     note_epoch((co_await log_.read_index(deadline)).epoch);
+    co_await client_.reach(known_epoch(), deadline);  // It may have missed a purge.
     log_in_doubt_ = false;
   }
   const auto next_key = [&](const Key& from) -> std::optional<Key> {

@@ -40,6 +40,11 @@ void MissedPurges::require_done(const TableInfo& table) {
               env_.address(), table.name, awaited);
 }
 
+Task<> MissedPurges::hear_of_all(Time deadline) {
+  if (store_.view().layout().nodes().size() > 1 && may_have_been_away())
+    co_await store_.client().refresh(deadline);
+}
+
 Task<> MissedPurges::watch_forever() {
   co_await store_.ready();
   note_return();

@@ -17,6 +17,8 @@ class MissedPurges {
   bool any();
   // Throws kUnavailable, with what the table's purge waits for.
   void require_done(const TableInfo& table);
+  // Has the view know of every purge that has returned. Throws kUnavailable.
+  Task<> hear_of_all(Time deadline);
 
  private:
   Task<> watch_forever();

@@ -69,6 +69,8 @@ using TableAction = Task<HttpResponse> (*)(const ApiCall&, const Body&, const Ta
 // and gets another go.
 Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
   const Body body(call);
+  // The request may have lain in a socket while its records were written and erased.
+  co_await call.context.missed_purges.hear_of_all(call.deadline());
   const TableInfo table = co_await call.find_table();
   co_await body.reserve_memory(table.schema);
   Result<HttpResponse> response = co_await attempt(action(call, body, table));
