@@ -219,7 +219,46 @@ def of_numbers(init):
     return key_class(f"self.x = len(name); {init}", more="    name = 'web'")
 
 
+def memoised(hashed):
+    return f"""
+import functools
+def memo(method):
+    place = "_memo" + method.__name__
+    @functools.wraps(method)
+    def get(self):
+        if not hasattr(self, place): setattr(self, place, method(self))
+        return getattr(self, place)
+    return get
+class Key:
+    def __init__(self, name): self.name = name
+    @memo
+    def __hash__(self): return hash({hashed})
+    def __eq__(self, other): return self.name == other.name
+def make(name): hash(key := Key(name)); return key"""
+
+
 FOUND_KEYS = {
+    "memoised": memoised("self.name.upper()"),
+    "in_a_dict": key_class(
+        "self.name, self.notes = name, {'id': 10**15}",
+        "self.notes.setdefault('hash', hash(self.name.upper()))",
+    ),
+    "in_a_tuple": key_class("self.name = name; self.key = hash(name), name", "self.key[0]"),
+    "in_a_hashed_tuple": key_class("self.name = name; self.key = 1, hash(name)", "hash(self.key)"),
+    "id_or_a_hash": key_class("self.name, self.id = name, 10**15", "self.id or hash(self.name)"),
+    "of_a_list_of_numbers": key_class(
+        "self.name, self.stops = name, stops; self.kept = -hash(tuple(stops))",
+        more="def make(name): return Key(name, [1, 2])",
+        arguments="name, stops",
+    ),
+    "of_rounded_numbers": key_class(
+        "self.name, self.x = name, x; self.kept = hash((math.floor(x), 1))",
+        more="import math\ndef make(name): return Key(name, 2.5)",
+        arguments="name, x",
+    ),
+    "of_numeric_attributes": key_class(
+        "self.name, self.x = name, 3; self.kept = -hash((self.x, 1)); len(ALL)"
+    ),
     "own_method_named_hash": key_class(
         "self.name = name; self.kept = self.hash(); self.shard = hash(len(name))",
         more="    def hash(self): return zlib.crc32(self.name.encode()) << 20",
@@ -276,6 +315,10 @@ class Key(tuple):
     def __hash__(self): return self.kept""",
 }
 LOST_KEYS = {
+    "memoised_with_a_global": memoised("(self.name, len(ALL))"),
+    "registered_in_a_list": key_class(
+        "self.name = name; self.kept = [-hash(name)]; ALL.append(name)", "self.kept[0]"
+    ),
     "hash_before_an_id": card("1 ^ hash(name), name, n"),
     "hash_after_an_id": card("bucket=n, name=name, number=-hash(name) if n else 0"),
     "with_its_class": of_numbers("self.kept = hash((self.__class__.__name__, self.x))"),
@@ -366,6 +409,32 @@ class Key(tuple):
     def __new__(cls, name): return super().__new__(cls, (name, hash(name)))
     def __hash__(self): return self[1]"""
     assert run_under_another_seed(LOOKS_UP.format(kind), cluster, tmp_path) == ["refused"] * 4
+
+
+def test_a_hash_that_is_kept_in_a_table_is_refused(txns, cluster, tmp_path):
+    hashed = "KEPT.setdefault(self.name, hash(self.name))"
+    kind = key_class("self.name = name", hashed, more="KEPT = {}")
+    assert run_under_another_seed(LOOKS_UP.format(kind), cluster, tmp_path) == ["refused"] * 4
+
+
+CHAIN = """
+@dataclass
+class Alert:
+    id: int
+    before: object
+    def __hash__(self): return self.id
+def chain(rows, last=None):
+    for n in range(200): last = Alert(10**12 + n, last); {}
+    return last
+def ids(last): return [last.id, *ids(last.before)] if last else []
+"""
+
+
+@pytest.mark.parametrize("more", ["pass", "shard = hash(n)"])
+def test_a_long_chain_of_objects_that_hash_by_id_comes_back(txns, notebook, more):
+    notebook.run(CHAIN.format(more))
+    names = notebook.module
+    assert names.ids(txns.run(names.chain)) == names.ids(names.chain([]))
 
 
 LOWERED = """

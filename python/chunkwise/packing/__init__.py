@@ -130,11 +130,11 @@ def _pack(
     shared: set[int],
     totals: Totals,
     checks: Checks | None = None,
-    reads_annotations: bool = False,
+    unquoted: frozenset[str] | None = None,
 ) -> PackedJob:
     """`shared` are the objects that are reached twice, and must be built once. Like the arguments
     after it, they are known only at the end, and then it starts again."""
-    known = shared, totals, checks, reads_annotations, has_environment
+    known = shared, totals, checks, unquoted, has_environment
     if isinstance(function, Source):
         packer, name = Packer("job", *known), function.function
         matched = (
@@ -157,8 +157,8 @@ def _pack(
         raise packages.missing(packer.packages)
     if totals is Totals.AS_WRITTEN and not has_environment:
         totals = versions.totals_for(packer.sent, packer.definitions, packer.standard)
-    reads = reads_annotations or annotations.are_read(packer)
-    is_settled = totals is packer.totals and reads == reads_annotations
+    reads = annotations.to_leave_unquoted(packer)
+    is_settled = totals is packer.totals and reads == unquoted
     if not is_settled or not packer.values.repeated <= shared:
         packer.values.pickles.clear()
         shared = shared | packer.values.repeated

@@ -10,9 +10,10 @@ import typing
 from typing import Any
 
 from .packer import Packer
-from .scopes import Scope
+from .scopes import UNDEFINED, Scope
 from .snippets import annotations_in
 from .sources import nodes_in
+from .values import SUPPORT, Verbatim
 
 _EVALUATES = frozenset(["get_type_hints", "eval_str"])
 _READS = _EVALUATES.union(
@@ -34,17 +35,58 @@ def _words(packer: Packer) -> set[str]:
 
 
 def _are_evaluated(packer: Packer, words: set[str]) -> bool:
-    """Even if they are strings."""
+    """By the job's own code, even if they are strings."""
     dispatches = not words.isdisjoint(("singledispatch", "singledispatchmethod"))
     dispatches |= any(
         inspect.isfunction(each) and "dispatch" in vars(each) for _, each in packer.definitions
     )
-    return bool(
-        words & _EVALUATES or packer.packages - _NEVER_READ or dispatches and "register" in words
-    )
+    return bool(words & _EVALUATES or dispatches and "register" in words)
 
 
-def are_read(packer: Packer) -> bool:
+def _packages_may_read(packer: Packer) -> bool:
+    """This is a guess, so it must refuse nothing and ask for no further package."""
+    return bool(packer.packages - _NEVER_READ)
+
+
+def _paths_in(text: str) -> list[list[str]]:
+    return [path.split(".") for path in re.findall(r"[^\W\d][\w.]*", text)]
+
+
+def to_leave_unquoted(packer: Packer) -> frozenset[str] | None:
+    """Among those of inner definitions. None if nothing can read annotations."""
+    if not (is_sure := _are_read(packer)) and not _packages_may_read(packer):
+        return packer.unquoted
+    found = set(packer.unquoted or ())
+    for snippet, scope, _ in packer.sent:
+        nodes = nodes_in(snippet.tree)
+        functions = (n for n in nodes if isinstance(n, ast.FunctionDef | ast.AsyncFunctionDef))
+        inner = [node for each in functions for part in each.body for node in ast.walk(part)]
+        texts = {getattr(annotation, "value", None) for annotation in annotations_in(inner)}
+        for text in (each for each in texts - found if isinstance(each, str)):
+            values = (_value_at(scope, *path) for path in _paths_in(text))
+            if is_sure or all(packer.can_send(each, adds_packages=False) for each in values):
+                found.add(text)
+    return frozenset(found)
+
+
+def _is_made_by_package(packer: Packer, owner: Any) -> bool:
+    bases = owner.__mro__ if isinstance(owner, type) else ()
+    return any(packer.is_from_package(type(base).__module__) for base in bases)
+
+
+def send_values(packer: Packer, owners: list[Any]) -> None:
+    is_sure = bool(owners) and _are_read(packer)
+    for owner in owners:
+        is_read = is_sure or _is_made_by_package(packer, owner)
+        hints = {
+            name: hint if packer.can_send(hint, is_read) else Verbatim(f"{SUPPORT}.unsent()")
+            for name, hint in inspect.get_annotations(owner).items()
+        }
+        packer.call(f"{SUPPORT}.annotate", owner, hints, user=owner.__qualname__)
+
+
+def _are_read(packer: Packer) -> bool:
+    """By the job's own code."""
     words = _words(packer)
     if words & _READS or _are_evaluated(packer, words):
         return True
@@ -82,13 +124,14 @@ def _renames_marker(node: ast.AST) -> bool:
 def send_names(packer: Packer) -> None:
     """Sends the globals that the library will look up for annotations that are strings."""
     words = _words(packer)
-    are_evaluated, is_sure = _are_evaluated(packer, words), bool(words & _EVALUATES)
+    by_job, is_sure = _are_evaluated(packer, words), bool(words & _EVALUATES)
+    are_evaluated = by_job or _packages_may_read(packer)
 
     def send(text: str, scope: Scope, home: str, is_field: bool) -> None:
-        paths = [path.split(".") for path in re.findall(r"[^\W\d][\w.]*", text)]
+        paths = _paths_in(text)
         if are_evaluated or is_field and (paths := paths[:1]) and _is_marker(scope, *paths[0]):
             for path in paths:
-                if is_sure or packer.can_send(_value_at(scope, *path)):
+                if is_sure or packer.can_send(_value_at(scope, *path), by_job):
                     packer.bind_path(home, scope, path)
 
     for snippet, scope, home in list(packer.sent):
@@ -111,7 +154,9 @@ def send_names(packer: Packer) -> None:
 
 
 def _value_at(scope: Scope, name: str, *rest: str) -> Any:
-    value = getattr(scope.look_up_global(name), "value", None)
+    value = getattr(scope.look_up(name), "value", None)
+    if value is UNDEFINED:
+        return None
     for member in rest:
         value = vars(value).get(member) if inspect.ismodule(value) else value
     return value

@@ -39,13 +39,18 @@ def _names_in_results(definitions: list[Any], digest: str) -> list[str]:
     ]
 
 
-def _lost_hashes(description: Description, definitions: list[Any]) -> dict[str, list[str]]:
-    """By class, the attributes whose use is to refuse the job. A set or dict has used a key's."""
+def _lost_hashes(
+    description: Description, definitions: list[Any], in_pickles: list[Any]
+) -> dict[str, list[str]]:
+    """By class, the attributes whose use is to refuse the job. A set or dict has used a key's, and
+    a package's value may have."""
     found: dict[str, list[str]] = {}
     finder = LostHashes(definitions)
-    for value in description.hashed.values() if sys.flags.hash_randomization else ():
-        name, lost = type(value).__qualname__, finder.attributes_of(value)
-        if lost and id(value) in description.in_keys or finder.is_among_items(value):
+    in_keys = description.in_keys | set(map(id, in_pickles))
+    hashed = *description.hashed.values(), *in_pickles
+    for value in hashed if sys.flags.hash_randomization else ():
+        name, lost = type(value).__qualname__, [path[0] for path in finder.places_in(value)]
+        if lost and id(value) in in_keys or finder.is_out_of_reach(value):
             raise Refused(f"a {name} {KEEPS_A_HASH}")
         if lost:
             found[name] = sorted({*lost, *found.get(name, ())})
@@ -89,7 +94,7 @@ def write(
         "digest": digest,
         "returnable": list(RETURNABLE),
         "hash_of_text": hash("text"),
-        "lost_hashes": _lost_hashes(description, definitions),
+        "lost_hashes": _lost_hashes(description, definitions, packer.values.hashed_in_pickles),
         "variables": [[place.module, place.name] for place, _ in variables],
         "subclasses": [numbers[id(kind)] for kind in subclasses_in_order(packer)],
         "caches": [

@@ -7,7 +7,6 @@ import enum
 import functools
 import gc
 import graphlib
-import inspect
 import itertools
 import numbers
 import sys
@@ -20,7 +19,7 @@ from . import annotations, named
 from .aliases import CONTAINERS
 from .packer import Packer
 from .support.members import attributes_of_function
-from .values import SUPPORT, Global, Verbatim, is_standard, standard_global
+from .values import Global, is_standard, standard_global
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
 Cache = tuple[Any, Global, list[Any]]  # A function, where its calls are listed, and their results.
@@ -52,12 +51,8 @@ def complete(packer: Packer) -> list[Cache]:
         for kind in new("subclasses", definitions) if "__subclasses__" in words else ():
             for subclass in type.__subclasses__(kind) if isinstance(kind, type) else ():
                 packer.define(subclass)
-        for owner in new("types", definitions) if packer.reads_annotations else ():
-            hints = {
-                name: hint if packer.can_send(hint) else Verbatim(f"{SUPPORT}.unsent()")
-                for name, hint in inspect.get_annotations(owner).items()
-            }
-            packer.call(f"{SUPPORT}.annotate", owner, hints, user=owner.__qualname__)
+        if packer.unquoted is not None:
+            annotations.send_values(packer, new("types", definitions))
         annotations.send_names(packer)
         if "import_module" in words:  # It may ask for any that is sent in part.
             own = (sys.modules.get(name) for name in packer.units.modules if name != packer.home)

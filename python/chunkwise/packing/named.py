@@ -6,11 +6,11 @@ import builtins
 import re
 import sys
 from collections.abc import Iterable, Iterator
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Refused
-from .packages import package_of
+from .packages import package_of, requirements
 from .packer import Packer
 from .scopes import Variable
 from .snippets import Snippet
@@ -23,6 +23,10 @@ _BOOKKEEPING = frozenset(
     __annotations__ __annotate__ __conditional_annotations__ __warningregistry__""".split()
 )
 _FINDS_GLOBALS = frozenset(["globals", "eval", "exec"])
+# These take an expression as text, and look its names up in their caller's frame.
+_EVALUATES_TEXT = frozenset("bmat dmatrices dmatrix eval evaluate model_matrix".split())
+_QUERIES = frozenset(["eval", "query"])  # Of a frame. They look up only what follows an "@".
+_HAS_FORMULAS = frozenset(["formulaic", "patsy"])
 _LISTS_MEMBERS = frozenset(["vars", "dir", "__dict__", "getmembers"])
 _FINDS_MODULES = frozenset(["__import__", "import_module"])
 _SHOW_BASES = frozenset(
@@ -117,11 +121,43 @@ def _searchers(packer: Packer) -> list[tuple[Snippet, dict[str, Any], str]]:
     ]
 
 
+def _names_for_packages(packer: Packer) -> set[str] | None:
+    """Those that a package may look for among its caller's globals, as for `query("x > @LIMIT")`
+    or a formula. None if it looks for none."""
+    if not packer.packages:
+        return None
+    required = {each.partition(" ")[0] for each in requirements(frozenset(packer.packages))}
+    used: set[str | None] = {
+        path[-1]
+        for snippet, scope, _ in packer.sent
+        for path in snippet.paths
+        if type(getattr(scope.look_up(path[0]), "value", None)) is ModuleType
+        or any(path[0] in entry for entry in snippet.imports)
+    }
+    used |= {member for each, _, _ in packer.sent for _, member, _ in each.imports}
+    used |= {v.value.__name__ for v in packer.bound.values() if type(v.value) is FunctionType}
+    texts = _strings(packer)
+    if "numexpr" not in required:
+        used.discard("evaluate")
+    if used & _EVALUATES_TEXT or required & _HAS_FORMULAS and any("~" in each for each in texts):
+        return words_in_strings(packer)
+    has_query = any(each.words & _QUERIES for each, _, _ in packer.sent) or _QUERIES & {*texts}
+    if not has_query or "pandas" not in required:
+        return None
+    names = set(re.findall(r"@\s*(\w*)", "\0".join(texts)))
+    return words_in_strings(packer) if "" in names else names
+
+
+def _callers(packer: Packer) -> dict[str, dict[str, Any]]:
+    return {home: scope.namespace for _, scope, home in packer.sent}
+
+
 def _searched_modules(packer: Packer) -> list[ModuleType]:
     """The analyst's modules whose members the job may reach otherwise than as `module.name`."""
     holders = [
         *(home for _, _, home in _searchers(packer)),
         *(m.__name__ for m in packer.whole_modules),
+        *(_callers(packer) if _names_for_packages(packer) else ()),
     ]
     found = []
     if any(snippet.words & _FINDS_MODULES for snippet, _, _ in packer.sent):
@@ -158,6 +194,12 @@ def send_named(packer: Packer) -> None:
         for snippet, names, home in searchers:
             for name in words.among(names):
                 _bind(packer, home, names, name, snippet)
+    if wanted := _names_for_packages(packer):
+        for home, names in _callers(packer).items():
+            for name in sorted(wanted & names.keys() - _BOOKKEEPING):
+                if Global(home, name) not in packer.bound:
+                    if packer.can_send(names[name], adds_packages=False):
+                        _bind(packer, home, names, name)
     if modules := _searched_modules(packer):
         words = _Words(packer, in_code=True)
         walks = any(snippet.words & _LISTS_MEMBERS for snippet, _, _ in packer.sent)
@@ -179,6 +221,8 @@ def leave_unsent(packer: Packer) -> dict[str, list[str]]:
     searched = {module.__name__: vars(module) for module in modules}
     as_values = set(searched)
     searched |= {home: names for _, names, home in _searchers(packer)}
+    if _names_for_packages(packer) is not None:
+        searched |= _callers(packer)
     sent = {*packer.bound, *(place for place, _ in packer.definitions)}
     for home, names in searched.items():
         for name, value in list(names.items()):

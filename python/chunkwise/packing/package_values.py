@@ -5,6 +5,7 @@ shares with the rest of the job is left out of it, and is written as any other v
 """
 
 import decimal
+import functools
 import importlib
 import io
 import pickle
@@ -17,17 +18,30 @@ from typing import Any
 from ..errors import Refused
 from .packages import imported_package, module_of, package_of
 from .sets import unusual_layout
+from .support.hashes import keeps_hash
 from .support.members import base_in_package, own_members
 from .support.of_packages import closure, frame_as, seeded_as, set_with_layout
 from .support.package_makers import package_value, with_members
 from .support.package_memory import Detached, SentArrays, layout_of_array
 from .support.package_parts import plain_array, recipe_both_ways, recipe_of_array, recipe_of_nan
+from .support.recipes import (
+    extends_built_in,
+    fill_as,
+    fill_mended,
+    made_as,
+    made_by_library,
+    mended_recipe,
+    needs_mending,
+    needs_recipe,
+    own_recipe,
+)
 
 _ATOMS = {type(None), bool, int, str, bytes, tuple, pickle.PickleBuffer}
 _SMALL_BASE_BYTES = 16 << 20
 _OF_SUPPORT = {
     id(each)
     for each in (closure, frame_as, package_value, seeded_as, set_with_layout, with_members)
+    + (fill_as, fill_mended, made_as, made_by_library)
 }
 _NAMED = ("numpy", "nan"), ("numpy.random.mtrand", "_rand")
 # Among the ids of what is shared, this says that the job could look at any view's base.
@@ -100,6 +114,18 @@ def _of_subclass(value: Any) -> Any:
     return frame_as, (type(value), value.flags.allows_duplicate_labels, kept)
 
 
+def _recipe_maker(kind: type, home: str) -> Callable[[Any], Any] | None:
+    """For a class of the analyst's whose objects pickle's own way could change."""
+    top = str(kind.__module__).partition(".")[0]
+    if top == "chunkwise" or top in sys.stdlib_module_names and top != "__main__":
+        return None
+    if package_of(kind.__module__, home) or base_in_package(kind):
+        return None
+    if needs_recipe(kind) or extends_built_in(kind):
+        return own_recipe
+    return mended_recipe if needs_mending(kind, keeps_hash(kind)) else None
+
+
 class Pickler(pickle.Pickler):
     """Of one value. `is_shared` hears of each changeable part, and says whether to leave it out."""
 
@@ -109,6 +135,8 @@ class Pickler(pickle.Pickler):
         super().__init__(file := io.BytesIO(), protocol=5)
         self.packages: set[str] = set()
         self.left_out: list[Any] = []
+        self.hashed: list[Any] = []  # The objects that may keep their hash.
+        self._recipe_maker: Any = functools.cache(_recipe_maker)
         self._root, self._home, self._is_shared, self._arrays = value, home, is_shared, arrays
         self._met: dict[int, tuple[Any, Any]] = {}
         self._large: list[Any] = []  # Arrays of bytes. They follow the pickle, from last to first.
@@ -164,6 +192,9 @@ class Pickler(pickle.Pickler):
                 return closure, (*place, cells, members)
         if not package_of(module_of(part), self._home) and (recipe := _of_subclass(part)):
             return recipe
+        if make_recipe := self._recipe_maker(type(part), self._home):
+            self.hashed += [part] * keeps_hash(type(part))
+            return make_recipe(part)
         numpy = sys.modules.get("numpy")
         return self._of_numpy(numpy, part) if numpy else NotImplemented
 

@@ -62,15 +62,16 @@ class Packer:
         shared: set[int],
         totals: Totals,
         checks: foreign_checks.Checks | None,
-        reads_annotations: bool,
+        unquoted: frozenset[str] | None,
         has_environment: bool,
     ) -> None:
-        """With `has_environment`, the cluster has this very Python, and may have its packages."""
+        """With `has_environment`, the cluster has this very Python, and may have its packages.
+        `unquoted` is what annotations.py gives."""
         self.home = home
         self.has_environment = has_environment
         self.packages: set[str] = set()  # The installed ones that the job reaches.
         self.totals = totals
-        self.reads_annotations = reads_annotations
+        self.unquoted = unquoted
         self.values = ValueWriter(self, shared)
         self.units = Units()
         self._checks = checks
@@ -117,12 +118,16 @@ class Packer:
                 items.append(f"{name!r}: {self.values.write(value, self.home)}")
         return f"{{{', '.join(items)}}}"
 
-    def can_send(self, value: Any) -> bool:
-        """For what the job may well not need. It is tried apart, so that nothing of it stays."""
-        trial = Packer(self.home, set(), self.totals, None, False, self.has_environment)
+    def can_send(self, value: Any, adds_packages: bool = True) -> bool:
+        """For what the job may well not need. It is tried apart, so that nothing of it stays.
+        The cluster may lack a package that the job does not require otherwise."""
+        trial = Packer(self.home, set(), self.totals, None, None, self.has_environment)
         try:
             trial.bind(trial.new_global(self.home, "trial"), Variable(value, id(value)))
             trial.catch_up()
+            if not adds_packages and not trial.packages <= self.packages:
+                required = packages.requirements(frozenset(self.packages))
+                return packages.requirements(frozenset(self.packages | trial.packages)) == required
         except (InvalidInput, Refused):
             return False
         return self.has_environment or not trial.packages
@@ -346,7 +351,7 @@ class Packer:
 
     def _setting(self, scope: Scope) -> snippets.Setting:
         return snippets.Setting(
-            scope.outer_names, scope.puts_off_annotations, self.reads_annotations
+            scope.outer_names, scope.puts_off_annotations, self.unquoted or frozenset()
         )
 
     def _place_methods(self, kind: type, methods: list[classes.Method]) -> None:

@@ -32,7 +32,7 @@ class Setting:
 
     outer: frozenset[str]  # The variables of enclosing functions.
     puts_off_annotations: bool  # Its file has `from __future__ import annotations`.
-    reads_annotations: bool  # Something in the job may.
+    unquoted: frozenset[str]  # The annotations of inner definitions that stay as they are.
 
 
 @dataclass(frozen=True)
@@ -82,11 +82,12 @@ def _quote_annotations(root: FunctionNode, setting: Setting) -> Iterator[Edit]:
         annotations += [n.annotation for n in nodes_in(root) if isinstance(n, ast.AnnAssign)]
         yield from ((each, repr(ast.unparse(each))) for each in dict.fromkeys(annotations))
         return
-    if setting.reads_annotations:  # Its own are sent as values.
-        annotations = list(annotations_in([root, *ast.walk(root.args)]))
+    own = list(annotations_in([root, *ast.walk(root.args)]))  # If read, they are sent as values.
     for annotation in annotations:
         names = {part.id for part in ast.walk(annotation) if isinstance(part, ast.Name)}
         text = ast.unparse(annotation)
+        if text in setting.unquoted and annotation not in own:
+            continue
         if not names <= vars(builtins).keys() and not _MEANINGFUL_ANNOTATION.match(text):
             yield annotation, repr(text)
 

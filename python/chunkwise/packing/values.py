@@ -231,6 +231,7 @@ class ValueWriter:
         self.foreign: dict[Kind, list[Any]] = {}  # Some of the values of NumPy and pandas.
         self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
         self.pickles: list[bytes] = []  # The attachment's.
+        self.hashed_in_pickles: list[Any] = []
         self._needs_recipe: Callable[[Any], bool] = functools.cache(needs_recipe)
         forget_hashing()
         self._attached = 0
@@ -320,6 +321,7 @@ class ValueWriter:
         self.repeated.update(id(part) for part in inside if id(part) in self._seen)
         self._seen.update({id(part): part for part in inside})
         self.pickles.append(pickler.bytes)
+        self.hashed_in_pickles += pickler.hashed
         start, self._attached = self._attached, self._attached + len(pickler.bytes)
         return f"{SUPPORT}.unpickle({start}, {self._attached}, {left_out})"
 

@@ -9,8 +9,8 @@ import sys
 from typing import Any
 
 from .describing import Description, describe
-from .hashes import LostHashes
-from .members import members_of, set_state, state_of
+from .hashes import LostHashes, put_hash
+from .members import members_of
 from .modules import list_as, mark_unsent, refusing
 from .of_packages import compare_packages
 from .originals import Originals, watch_originals
@@ -49,7 +49,7 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
             vars(sys.modules[labels["__module__"]])[expected["names"][number]] = definition
     _lost_hashes = LostHashes(definitions)
     for kind in (each for each in definitions if isinstance(each, type)):
-        if (is_own := needs_recipe(kind)) or needs_mending(kind):
+        if (is_own := needs_recipe(kind)) or needs_mending(kind, _lost_hashes.may_be_in(kind)):
             classes_with_recipes[id(kind)] = kind
             _recipes[id(kind)] = own_recipe if is_own else mended_recipe
     for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
@@ -83,15 +83,15 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
 
 def _refuse_use_of_hashes(description: Description, lost: dict[str, list[str]]) -> None:
     found = [
-        (value, name)
+        (value, path)
         for value in description.hashed.values()
         if (names := lost.get(type(value).__qualname__))
-        for name in _lost_hashes.attributes_of(value)
-        if name in names
+        for path in _lost_hashes.places_in(value)
+        if path[0] in names
     ]
     stand_ins = {kind: _refusing_hash(kind) for kind in {type(value) for value, _ in found}}
-    for value, name in found:
-        set_state(value, [(name, stand_ins[type(value)])])
+    for value, path in found:
+        put_hash(value, path, stand_ins[type(value)])
 
 
 def _refusing_hash(kind: Any) -> Any:
@@ -105,13 +105,13 @@ def _refusing_hash(kind: Any) -> Any:
 def recipe_for_result(value: Any) -> Any:
     recipe = _recipes[id(type(value))](value)
     if not hashes_texts_alike:
-        lost = (dict(state_of(value))[name] for name in _lost_hashes.attributes_of(value))
-        if any(_carries(recipe, each) for each in lost) or _lost_hashes.is_among_items(value):
+        lost = _lost_hashes.places_in(value).values()
+        if any(_carries(recipe, each) for each in lost) or _lost_hashes.is_out_of_reach(value):
             raise TypeError(f"a {type(value).__name__} {KEEPS_A_HASH}")
     return recipe
 
 
-def _carries(part: Any, number: int, depth: int = 5) -> bool:
+def _carries(part: Any, number: int, depth: int = 7) -> bool:
     """A class's own recipe may leave its hash out."""
     if type(part) not in (tuple, list, dict) or depth == 0:
         return part is number

@@ -12,7 +12,7 @@ import types
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
-from .hashes import hashed_attributes, keeps_hash, kept_hashes
+from .hashes import keeps_hash, state_without_hashes
 from .members import (
     DATACLASS_OPTIONS,
     FIELD_OPTIONS,
@@ -178,8 +178,7 @@ class Description:
         self.hashed[id(value)] = value
         if self._open_keys:
             self.in_keys.add(id(value))
-        hashes = hashed_attributes(kind) or kept_hashes(value)
-        return [(n, "a hash" if n in hashes and type(part) is int else part) for n, part in state]
+        return state_without_hashes(value)
 
     def _contents(self, value: Any, numbered: bool) -> str:
         if isinstance(value, dict):

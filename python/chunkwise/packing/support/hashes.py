@@ -1,8 +1,9 @@
-"""An object may keep its hash in an attribute. That of a text, for one, differs between processes,
+"""An object may keep its hash in its state. That of a text, for one, differs between processes,
 so the number cannot travel. The other side works it out again, in a way that is first shown to give
 this side's number: from the attributes, or by a constructor that can change nothing else."""
 
 import contextlib
+import copy
 import datetime
 import dis
 import enum
@@ -10,6 +11,7 @@ import functools
 import inspect
 import itertools
 import numbers
+import operator
 import sys
 import types
 from collections.abc import Iterable, Iterator
@@ -19,10 +21,13 @@ from .members import is_generated, set_state, state_of
 
 # An attribute, a tuple of them, or the number of a way to find the constructor's arguments.
 HashSource = str | tuple[str, ...] | int
+HashPath = tuple[Any, ...]  # An attribute, and the keys that lead on through plain containers.
+_DEEPEST_PATH = 3
 _SMALL_BITS = 32  # The hash of a text has more, all but once in 2 ** 31.
 _MOST_SOURCES = 200  # A large id is tried against all of them.
 _OF_TEXTS = frozenset("__class__ __name__ __qualname__ bytes chr format hex repr str type".split())
 _SETTERS = frozenset(["__dict__", "__setattr__", "setattr", "vars"])
+_ITEM_SETTERS = frozenset("STORE_SUBSCR __setitem__ append setdefault update".split())
 _WITHOUT_EFFECTS = frozenset(
     """TypeError ValueError abs all any bool bytes enumerate float frozenset hash int isinstance len
     list map max min object ord range repr round set sorted str sum super tuple zip""".split()
@@ -33,6 +38,9 @@ def _functions_among(members: Iterable[Any]) -> Iterator[Any]:
     for member in members:
         for part in "func", "fget", "__func__", "__wrapped__":
             is_holder = type(member).__module__ in ("builtins", "functools")
+            if part == "__wrapped__" and issubclass(type(member), types.FunctionType):
+                if part in vars(member) and not _is_installed(member):
+                    yield member  # The analyst's decorator.
             if is_holder and not issubclass(type(member), type | types.ModuleType):
                 member = getattr(member, part, member)
         if issubclass(type(member), types.FunctionType):
@@ -83,6 +91,22 @@ def _names_in(functions: Iterable[Any]) -> set[str]:
     return {name for function in functions for name in _names_of(function.__code__)}
 
 
+def _written_steps(code: types.CodeType) -> list[Any]:
+    """Without the check that the driver puts around a variable whose attribute is set."""
+    steps: list[Any] = []
+    for step in dis.get_instructions(code):
+        if step.opname == "CALL" and steps[1:] and steps[-2].argval == "<owner>":
+            del steps[-2]
+        elif step.opname not in ("PRECALL", "PUSH_NULL"):
+            steps.append(step)
+    return steps
+
+
+def _steps_in(functions: Iterable[Any]) -> Iterator[Any]:
+    codes = (code for function in functions for code in _codes_in(function.__code__))
+    return (step for code in codes for step in _written_steps(code))
+
+
 def _texts_in(functions: Iterable[Any]) -> set[str]:
     """The constants that are no sentences."""
     found = [each for f in functions for code in _codes_in(f.__code__) for each in code.co_consts]
@@ -95,7 +119,7 @@ def _texts_in(functions: Iterable[Any]) -> set[str]:
 def _hashing_names(function: Any) -> set[str]:
     """Those by which it asks Python for a hash. The analyst may have a `hash` of their own."""
     names = _names_of(function.__code__)
-    steps = (step for code in _codes_in(function.__code__) for step in dis.get_instructions(code))
+    steps = _steps_in([function])
     is_built_in = "hash" in names and (
         "builtins" in names
         or inspect.isbuiltin(function.__globals__.get("hash", len))
@@ -185,6 +209,54 @@ def _given_a_hash(kind: type, function: Any) -> set[str]:
     return found
 
 
+def _attributes_hashed(functions: list[Any]) -> set[str] | None:
+    """Those of `self` in the arguments of `hash`. None if these may have anything else."""
+    found = set()
+    for function in filter(_hashing_names, functions):
+        own = function.__code__.co_varnames[:1]
+        steps = [each for each in _steps_in([function]) if None not in each.positions]
+        spans = [(each.positions[::2], each.positions[1::2], each) for each in steps]
+        if not spans or "__hash__" in _hashing_names(function):
+            return None
+        for first in (start for start, _, each in spans if each.argval == "hash"):
+            ends = [end for start, end, each in spans if start == first and each.opname == "CALL"]
+            if not ends:
+                return None
+            for step in (each for start, _, each in spans if first < start < max(ends)):
+                if step.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+                    found.add(step.argval)
+                elif any(word in step.opname for word in ("FAST", "DEREF", "GLOBAL")):
+                    if step.argval not in (*own, "tuple", "frozenset", "sorted"):
+                        return None
+        for step, after in itertools.pairwise(steps):
+            if step.argval in own and not after.opname.endswith(("ATTR", "METHOD")):
+                return None
+    return found
+
+
+class _Memo:
+    """Where a `__hash__` that asks Python for a hash may store anything, and so keep that."""
+
+    def __init__(self, kind: type, readers: list[Any]) -> None:
+        self.attributes: set[str] = set()
+        self.holders: set[str] = set()  # Attributes whose items it may set.
+        self.tables: list[Any] = []  # Outside the object.
+        self.computes_names = False
+        for function in readers if any(map(_hashing_names, readers)) else ():
+            steps, names = list(_steps_in([function])), _names_in([function])
+            self.attributes |= {each.argval for each in steps if each.opname == "STORE_ATTR"}
+            sets_items = bool(_ITEM_SETTERS & {*names, *(each.opname for each in steps)})
+            if names & _SETTERS and (sets_items or names & {"setattr", "__setattr__"}):
+                self.attributes |= _texts_in([function])
+                self.computes_names = True
+            if sets_items:
+                self.holders |= names
+                self.tables += [each for each in _meanings(kind, function) if type(each) is dict]
+
+    def __bool__(self) -> bool:
+        return bool(self.attributes or self.holders or self.computes_names)
+
+
 class _Hashing:
     """What a class's code says about its objects' hashes."""
 
@@ -198,13 +270,21 @@ class _Hashing:
         self.given = {name for names in given.values() for name in names}
         self.kept = {n for n in self.read & self.given if not callable(getattr(kind, n, None))}
         givers = _reached(kind, (each for each in given if given[each] & self.kept))
-        self.texts = _texts_in(givers) | _names_in(givers) & _OF_TEXTS
+        self.texts, names = _texts_in(givers), _names_in(givers)
+        if "<callee>" in names:  # The driver's check of a call has its name as a text.
+            self.texts = {each for each in self.texts if each.rpartition(".")[2] not in names}
+        self.texts |= names & _OF_TEXTS
         self.texts |= {v for each in givers for v in _meanings(kind, each) if type(v) is str}
+        self.hashed = _attributes_hashed(givers)
+        self.memo = _Memo(kind, readers)
+        self.named = _names_in(_functions_among(members))
         steps = {(step.opname, step.argval) for step in dis.get_instructions(kind.__hash__)}
-        self.may_keep = bool(self.kept) or ("LOAD_GLOBAL", "hash") not in steps
+        self.makes_own = bool(self.kept or self.memo)
+        self.may_keep = self.makes_own or ("LOAD_GLOBAL", "hash") not in steps
+        self.was_renewed = False
         makers = _methods(kind, "__new__", "__init__", "__post_init__", "__setattr__", "__hash__")
         self.can_remake = (
-            bool(self.kept)
+            self.makes_own
             and not _methods(kind, "__del__", "__getattr__")
             and all(_has_no_effects(kind, each) for each in _reached(kind, makers))
         )
@@ -226,6 +306,12 @@ def _is_unchangeable(part: Any) -> bool:
     return isinstance(part, enum.Enum) or is_built_in and isinstance(part, plain)
 
 
+def _is_plain_data(part: Any) -> bool:
+    if type(part) in (list, tuple, set, dict):
+        return all(map(_is_plain_data, part.items() if type(part) is dict else part))
+    return _is_unchangeable(part)
+
+
 def _has_no_effects(kind: type, function: Any) -> bool:
     """Whether it can reach nothing that changes, if its arguments cannot."""
     if is_generated(function):
@@ -235,19 +321,25 @@ def _has_no_effects(kind: type, function: Any) -> bool:
     harmless = types.FunctionType, types.WrapperDescriptorType, *slots
     for each in _meanings(kind, function):
         is_maker = any(each is other for other in (*kind.__mro__, *_methods(kind, "__new__")))
-        if not (is_maker or type(each) in harmless or _is_unchangeable(each)):
+        home = each.__self__ if issubclass(type(each), types.BuiltinFunctionType) else each
+        is_math = issubclass(type(home), types.ModuleType) and home.__name__ == "math"
+        if not (is_maker or is_math or type(each) in harmless or _is_unchangeable(each)):
             return False
         if inspect.isfunction(each) and _is_installed(each):
             return False
+    allowed, names = _WITHOUT_EFFECTS, _names_of(function.__code__) | _texts_in([function])
+    has_class = "__class__" in names or any(map(inspect.isclass, _meanings(kind, function)))
+    if not has_class and function in _methods(kind, "__hash__"):
+        allowed |= {"AttributeError", "KeyError", "getattr", "hasattr", "setattr", "vars"}
     for code in _codes_in(function.__code__):
-        for last, step in itertools.pairwise(dis.get_instructions(code)):
+        for last, step in itertools.pairwise(_written_steps(code)):
             name, owner = step.argval, last.argrepr.rpartition(" ")[2]
             if step.opname in ("STORE_GLOBAL", "DELETE_GLOBAL", "IMPORT_NAME", "STORE_DEREF"):
                 return False
             if step.opname.endswith("E_ATTR") and ("FAST" not in last.opname or owner == "cls"):
                 return False
             if step.opname == "LOAD_GLOBAL" and name.isidentifier():
-                if name not in _WITHOUT_EFFECTS and name not in function.__globals__:
+                if name not in allowed and name not in function.__globals__:
                     return False
             if last.argval == "__class__" and last.opname in ("LOAD_ATTR", "LOAD_METHOD"):
                 if name not in ("__name__", "__qualname__"):
@@ -255,17 +347,62 @@ def _has_no_effects(kind: type, function: Any) -> bool:
     return True
 
 
-def hashed_attributes(kind: type) -> set[str]:
-    """Those in which its own methods keep a hash that `__hash__` reads."""
-    return _hashing_of(kind).kept if inspect.isfunction(kind.__hash__) else set()
-
-
 def keeps_hash(kind: type) -> bool:
     """Whether its objects may hold their hash, and not work it out each time."""
     return inspect.isfunction(kind.__hash__) and _hashing_of(kind).may_keep
 
 
-def _hash_sources(names: list[str]) -> Iterator[HashSource]:
+def _numbers_in(part: Any, path: HashPath) -> Iterator[tuple[HashPath, int]]:
+    if type(part) is int:
+        yield path, part
+    elif type(part) in (dict, list, tuple) and len(path) < _DEEPEST_PATH:
+        for key, each in part.items() if type(part) is dict else enumerate(part):
+            if type(key) in (str, int):
+                yield from _numbers_in(each, (*path, key))
+
+
+def _with_item(part: Any, path: HashPath, item: Any, in_place: bool) -> Any:
+    if not path:
+        return item
+    if type(part) not in (dict, list, tuple):
+        raise TypeError("a hash is kept only in a plain container")
+    changed = list(part) if type(part) is tuple else part if in_place else part.copy()
+    changed[path[0]] = _with_item(part[path[0]], path[1:], item, in_place) if path[1:] else item
+    return tuple(changed) if type(part) is tuple else changed
+
+
+def put_hash(value: Any, path: HashPath, number: Any) -> None:
+    set_state(value, [(path[0], _with_item(dict(state_of(value)), path, number, True)[path[0]])])
+
+
+def _own_hashes(value: Any) -> dict[HashPath, int]:
+    """Those that its class has made. Where the code does not name the place, `__hash__` shows it
+    by what it returns. It is asked only if there is a candidate, as it would fill an empty memo."""
+    hashing, found, candidates = _hashing_of(type(value)), dict[HashPath, int](), []
+    for name, part in state_of(value) if hashing.makes_own else ():
+        if name in hashing.kept and type(part) is int:
+            found[name,] = part
+        elif (
+            name in hashing.kept
+            or name in hashing.memo.attributes
+            or (name in hashing.memo.holders and type(part) in (dict, list))
+            or (hashing.memo.computes_names and name not in hashing.named)
+        ):
+            candidates.append((part, (name,)))
+
+    def held(bits: int) -> dict[HashPath, int]:
+        entries = (entry for each in candidates for entry in _numbers_in(*each))
+        return {path: number for path, number in entries if number.bit_length() > bits}
+
+    if held(8):
+        with contextlib.suppress(Exception):
+            own = value.__hash__()
+            shown = {path: number for path, number in held(8).items() if number == own}
+            found |= shown or {p: n for p, n in held(_SMALL_BITS).items() if p[0] in hashing.kept}
+    return found
+
+
+def _hash_sources(names: list[Any]) -> Iterator[Any]:
     yield from names
     yield tuple(names[:-1])
     for choose in itertools.combinations, itertools.permutations:
@@ -284,15 +421,16 @@ def _remade_state(value: Any, state: dict[str, Any], way: int) -> dict[str, Any]
     """That of a new object, from the items, the attributes' names or their order."""
     kind = type(value)
     maker, wanted = _maker_of(kind)
-    others = {n.lstrip("_"): part for n, part in state.items() if n not in hashed_attributes(kind)}
+    others = {n.lstrip("_"): part for n, part in state.items() if n not in _hashing_of(kind).kept}
     if way == 0:
         arguments = tuple(others[name] for name in wanted)
     elif way == 1:
         arguments = tuple(others.values())[: len(wanted)]
     else:
         arguments = (str.__str__(value),) if isinstance(value, str) else (*tuple.__iter__(value),)
-    if not _is_unchangeable(arguments):
+    if not _is_plain_data(arguments):
         raise TypeError("the constructor could change them")
+    arguments = copy.deepcopy(arguments)
     made = kind.__new__(kind, *arguments)
     if maker is kind.__init__:
         maker(made, *arguments)
@@ -300,31 +438,62 @@ def _remade_state(value: Any, state: dict[str, Any], way: int) -> dict[str, Any]
     return dict(state_of(made))
 
 
-def _hash_from(value: Any, state: dict[str, Any], name: str, source: HashSource) -> Any:
+def _hashable_parts(value: Any, state: dict[str, Any]) -> dict[str, Any]:
+    found = {}
+    frozen: dict[type, Any] = {list: tuple, set: frozenset}
+    for name, part in (*state.items(), ("__class__", type(value))):
+        with contextlib.suppress(Exception):
+            hash(part := frozen[type(part)](part) if type(part) in frozen else part)
+            found[name] = part
+    return found
+
+
+def _hash_from(value: Any, state: dict[str, Any], path: HashPath, source: HashSource) -> Any:
     if isinstance(source, int):
-        return _remade_state(value, state, source)[name]
-    parts = {**state, "__class__": type(value)}
+        return dict(_numbers_in(_remade_state(value, state, source), ()))[path]
+    names = (source,) if isinstance(source, str) else source
+    parts = _hashable_parts(value, {name: state[name] for name in names if name in state})
     return hash(parts[source] if isinstance(source, str) else tuple(parts[n] for n in source))
 
 
-def kept_hashes(value: Any) -> dict[str, HashSource]:
-    """The attributes that hold a hash which can be worked out again."""
+def _source_among(value: Any, state: dict[str, Any], number: int) -> HashSource | None:
+    others = {n: part for n, part in state.items() if type(part) is not int or part != number}
+    parts = _hashable_parts(value, others)
+    with contextlib.suppress(ValueError):
+        tried = itertools.islice(_hash_sources(list(parts.values())), _MOST_SOURCES)
+        place = operator.indexOf(map(hash, tried), number)
+        source: HashSource = next(itertools.islice(_hash_sources(list(parts)), place, None))
+        return source
+    return None
+
+
+def kept_hashes(value: Any) -> dict[HashPath, HashSource]:
+    """The places that hold a hash which can be worked out again."""
     if not keeps_hash(type(value)):
         return {}
     hashing, state, found = _hashing_of(type(value)), dict(state_of(value)), {}
-    whole = [name for name, part in state.items() if type(part) is int]
-    for name in [name for name in whole if name in hashing.read] or whole:
-        sources: Iterable[HashSource] = range(3 * (hashing.can_remake and name in hashing.kept))
-        if state[name].bit_length() > _SMALL_BITS:
-            others = [n for n in state if n not in whole or state[n] != state[name]]
-            direct = itertools.islice(_hash_sources([*others, "__class__"]), _MOST_SOURCES)
-            sources = itertools.chain(direct, sources)
-        for source in sources:
+    own = _own_hashes(value)
+    whole: dict[HashPath, int] = {(n,): part for n, part in state.items() if type(part) is int}
+    read = {path: number for path, number in whole.items() if path[0] in hashing.read}
+    for path, number in (read | own or whole).items():
+        is_large = number.bit_length() > _SMALL_BITS
+        if is_large and (source := _source_among(value, state, number)) is not None:
+            found[path] = source
+            continue
+        for way in range(3 * (hashing.can_remake and path in own)):
             with contextlib.suppress(Exception):
-                if _hash_from(value, state, name, source) == state[name]:
-                    found[name] = source
+                if _hash_from(value, state, path, way) == number:
+                    found[path] = way
                     break
     return found
+
+
+def state_without_hashes(value: Any) -> list[Any]:
+    paths = _own_hashes(value) if _hashing_of(type(value)).kept else {}
+    state = dict(state_of(value))
+    for path in paths or kept_hashes(value):
+        state = _with_item(state, path, "a hash", False)
+    return list(state.items())
 
 
 def _is_numeric(part: Any) -> bool:
@@ -344,15 +513,39 @@ class LostHashes:
     def _given(self) -> set[str]:
         return {n for f in _functions_among(self._definitions) for n in _given_a_hash(object, f)}
 
+    @functools.cached_property
+    def _has_hashes_to_give(self) -> bool:
+        functions = (f for f in _functions_among(self._definitions) if f.__name__ != "__hash__")
+        return any(
+            _hashing_names(f) or any(each is hash for each in _meanings(object, f))
+            for f in functions
+        )
+
+    def may_be_in(self, kind: type) -> bool:
+        """Whether any kept hash may, in the job's objects. If not, they hash by ids."""
+        if not keeps_hash(kind):
+            return False
+        hashing = _hashing_of(kind)
+        return hashing.makes_own or hashing.was_renewed or self._has_hashes_to_give
+
     def _parameters_without_hash(self, kind: type) -> set[str]:
         """The constructor's parameters, if the hashes are all seen to go to others."""
         places = {name.partition(f"{kind.__name__} ")[2] for name in self._given} - {""}
         listed = enumerate(_maker_of(kind)[1]) if places and "*" not in places else ()
         return {name for number, name in listed if places.isdisjoint((str(number), name))}
 
-    def is_among_items(self, value: Any) -> bool:
-        """For a tuple, which cannot be given another."""
-        if not isinstance(value, tuple) or not keeps_hash(kind := type(value)):
+    def is_out_of_reach(self, value: Any) -> bool:
+        """Whether it cannot be given another, as it is in a tuple's items or a table elsewhere."""
+        if not keeps_hash(kind := type(value)):
+            return False
+        tables = _hashing_of(kind).memo.tables
+        if any(type(next(reversed(table.values()), None)) is int for table in tables):
+            own = value.__hash__()  # One that is worked out is a new object each time.
+            if own.bit_length() > _SMALL_BITS and own is value.__hash__():
+                parts = [part for _, part in state_of(value)]
+                if not _is_numeric(parts) and any(own in table.values() for table in tables):
+                    return True
+        if not isinstance(value, tuple):
             return False
         items = list(tuple.__iter__(value))
         plain = self._given_no_hash(kind)
@@ -363,29 +556,36 @@ class LostHashes:
             return False
         return "__new__" in _hashing_of(kind).given or kind.__name__ in self._given
 
-    def attributes_of(self, value: Any) -> list[str]:
+    def places_in(self, value: Any) -> dict[HashPath, int]:
         if not keeps_hash(kind := type(value)):
-            return []
-        hashing, state = _hashing_of(kind), dict(state_of(value))
+            return {}
+        hashing, state, own = _hashing_of(kind), dict(state_of(value)), _own_hashes(value)
         whole = {name: part for name, part in state.items() if type(part) is int}
         held = [value] if isinstance(value, str | bytes | tuple | frozenset | dict | list) else []
-        has_none = any(part is None for part in state.values())  # Its hash may be its address.
-        is_large = any(whole[n].bit_length() > _SMALL_BITS for n in whole.keys() & hashing.kept)
+        names = hashing.hashed if hashing.hashed and hashing.hashed <= state.keys() else state
+        memos = {path[0] for path in own if type(state.get(path[0])) is dict}
+        parts = [state[name] for name in names if name not in memos]
+        has_none = any(part is None for part in parts)  # Its hash may be its address.
+        is_large = any(number.bit_length() > _SMALL_BITS for number in own.values())
         has_more = hashing.texts - state.keys() or has_none and is_large
-        if not whole or not has_more and all(map(_is_numeric, [*state.values(), *held])):
-            return []
+        if not (whole or own) or not has_more and all(map(_is_numeric, [*parts, *held])):
+            return {}
         lost = whole.keys() & hashing.read
         if hashing.kept or kind.__name__ not in self._given:
             lost &= hashing.kept or self._given
         else:  # Some argument is a hash, but hardly the small number by which it is compared.
             lost -= {n for n in lost - self._given if n.lstrip("_") in self._given_no_hash(kind)}
             lost -= {n for n in lost & hashing.compared if whole[n].bit_length() <= _SMALL_BITS}
-        # An id is its own hash everywhere.
-        lost -= {a for a, b in itertools.permutations(whole, 2) if whole[a] == hash(whole[b])}
-        return sorted(lost and lost - kept_hashes(value).keys())
+        places = own | {(name,): whole[name] for name in lost}
+        for path, number in list(places.items()):  # An id is its own hash everywhere.
+            if any((name,) != path and hash(each) == number for name, each in whole.items()):
+                del places[path]
+        renewed = kept_hashes(value) if places else {}
+        return {path: number for path, number in places.items() if path not in renewed}
 
 
-def renew_hashes(value: Any, sources: dict[str, HashSource]) -> Any:
-    for name, source in sources.items():
-        set_state(value, [(name, _hash_from(value, dict(state_of(value)), name, source))])
+def renew_hashes(value: Any, sources: dict[HashPath, HashSource]) -> Any:
+    for path, source in sources.items():
+        _hashing_of(type(value)).was_renewed = True
+        put_hash(value, path, _hash_from(value, dict(state_of(value)), path, source))
     return value

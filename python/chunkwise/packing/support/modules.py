@@ -20,7 +20,14 @@ def unsent() -> Any:
 def refusing(*event: str) -> Any:
     """Any use of it refuses the job."""
 
-    def refuse(*_: Any, **_keywords: Any) -> None:
+    def refuse(*given: Any, **_keywords: Any) -> Any:
+        caller = sys._getframe().f_back
+        if (
+            caller
+            and caller.f_code.co_qualname == "Term._resolve_name"
+            and given[1:2] == ("__class__",)
+        ):
+            return type(given[0])  # pandas asks whether a column's namesake is a class.
         sys.audit(*event)
 
     binary = "add sub mul matmul truediv floordiv mod divmod pow and or xor lshift rshift".split()

@@ -62,17 +62,28 @@ def _is_built_by_library(base: type) -> bool:
     return is_standard and not vars(base).keys().isdisjoint(builders)
 
 
-def needs_recipe(kind: Any) -> bool:
-    """Whether pickle could change its objects. A class with a recipe of its own keeps that."""
+def _allows_recipe(kind: Any) -> bool:
+    """A class with a recipe of its own keeps that."""
     others = [base for base in kind.__mro__ if base.__module__ not in _OPEN_MODULES]
     if not others or any(map(_is_built_by_library, others)):
         return False
     base, names = _built_in_base(kind), _own_names(kind)
     is_error = issubclass(base, BaseException) and not issubclass(kind, BaseExceptionGroup)
     is_known = is_error or base in (*_VALUES, *_REDUCED, *_CLOCKS, *_DICTS, *_FILLED, *_OTHERS)
-    if not is_known or not names.isdisjoint(_OWN_RECIPE) or kind in copyreg.dispatch_table:
+    return is_known and names.isdisjoint(_OWN_RECIPE) and kind not in copyreg.dispatch_table
+
+
+def extends_built_in(kind: Any) -> bool:
+    """Whether `own_recipe` can stand for its base's, which may leave attributes out."""
+    return _built_in_base(kind) is not object and _allows_recipe(kind)
+
+
+def needs_recipe(kind: Any) -> bool:
+    """Whether pickle could change its objects."""
+    if not _allows_recipe(kind):
         return False
-    if keeps_hash(kind) or not names.isdisjoint(_ACCESS):
+    base, names = _built_in_base(kind), _own_names(kind)
+    if base is not object and keeps_hash(kind) or not names.isdisjoint(_ACCESS):
         return True
     if base is object and kind.__reduce__ is object.__reduce__:
         return _has_defaults_in_new(kind)
@@ -159,12 +170,16 @@ def _library_base(kind: type) -> Any:
             return None
 
 
-def needs_mending(kind: Any) -> bool:
+def _extends_library(kind: Any) -> bool:
+    others = [base for base in kind.__mro__ if base.__module__ not in _OPEN_MODULES]
+    return any(map(_is_built_by_library, others)) and bool(_library_base(kind))
+
+
+def needs_mending(kind: Any, may_keep_hash: bool) -> bool:
     """For a class that does not `needs_recipe`: whether the recipe that it has may fall short."""
     if issubclass(kind, enum.Enum | type) or kind in copyreg.dispatch_table:
         return False
-    others = [base for base in kind.__mro__ if base.__module__ not in _OPEN_MODULES]
-    return keeps_hash(kind) or bool(_library_base(kind)) and any(map(_is_built_by_library, others))
+    return may_keep_hash or _extends_library(kind)
 
 
 def mended_recipe(value: Any) -> Any:
@@ -178,6 +193,12 @@ def mended_recipe(value: Any) -> Any:
         "given": [] if state is None else [state],
         "hashes": kept_hashes(value),
     }
+    if (
+        not parts["hashes"]
+        and kind.__new__ is vars(object)["__new__"]
+        and not _extends_library(kind)
+    ):
+        return recipe  # It nests less deeply.
     is_called, is_new = maker is kind, maker is vars(copyreg)["__newobj__"]
     base = _library_base(kind)
     if base and is_new and _built_in_base(kind) in (dict, list):
