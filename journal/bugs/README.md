@@ -669,3 +669,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-731: A copy of a save that had been stopped was made](promise-731-a-copy-of-a-stopped-save.md)
 - [promise-734: A late reader of a removed tag lost it](promise-734-a-late-reader-lost-a-removed-tag.md)
 - [promise-735: A save just after a tag was refused](promise-735-a-save-just-after-a-tag.md)
+- [promise-713: Objects that hash by an id were slow or refused](promise-713-objects-that-hash-by-id.md)
+- [promise-714: Unread annotations refused jobs with packages](promise-714-annotations-beside-packages.md)
+- [promise-715: Kept hashes of numbers were refused](promise-715-hashes-of-numbers.md)
+- [promise-716: A negative seed was refused](promise-716-a-negative-seed.md)
+- [wrong-710: Objects inside a package's value were changed](wrong-710-own-objects-in-package-values.md)
+- [wrong-711: A query did not find the job's globals](wrong-711-globals-in-a-query.md)
+- [wrong-712: Memoised hashes were copied](wrong-712-memoised-hashes.md)

@@ -196,7 +196,16 @@ class CommandLine {
                        "A number or a tag to read at, in place of the latest");
     CLI::Option* sample = command.add_option("--sample", run_.read.sample,
                                              "Read only this fraction of the leading key's values");
-    command.add_option("--seed", run_.read.seed, "For another such sample")->needs(sample);
+    const auto take_seed = [this](const std::string& word) {
+      if (int64_t seed = 0; absl::SimpleAtoi(word, &seed)) {
+        run_.read.seed = static_cast<uint64_t>(seed);
+      } else if (!absl::SimpleAtoi(word, &run_.read.seed)) {
+        throw CLI::ValidationError("--seed takes a decimal number of up to 64 bits");
+      }
+    };
+    command.add_option_function<std::string>("--seed", take_seed, "For another such sample")
+        ->type_name("N")
+        ->needs(sample);
     return command;
   }
 

@@ -65,6 +65,9 @@ def test_a_sample_has_whole_accounts_and_is_the_same_everywhere(shared_cluster, 
     assert sample.run(sizes, whole=txns, other=other) == (len(picked), len(ROWS), len(other))
     assert (len(txns.sample(0)), len(txns.sample(1))) == (0, len(ROWS))
     assert shared_cluster.command("count", "tried", "--sample", 0.1).stdout == f"{len(picked)}\n"
+    count = "count", "tried", "--sample", 0.1, "--seed"
+    counts = [shared_cluster.command(*count, seed).stdout for seed in (-1, 2**64 - 1, 0)]
+    assert counts[0] == counts[1] != counts[2]
     assert len(txns.run(keys)) == len(ROWS)
 
 
