@@ -11,4 +11,4 @@ The node wakes and stores the page on all holders. Whether the tester's case was
 
 **Test.** `tests/system/test_purge_strays.py`.
 
-**Cost.** One read of the log for each page of a load into a table that has ever been purged, and for each such write. It was not timed.
+**Cost.** One read of the log for each page of a load into a table that has ever been purged, and for each such write. A load of 100 records into such a table, on three nodes of a busy machine, took 11.9, 14.0, 13.1 ms in three runs, and 10.0, 8.3, 10.3 ms on 0.4.
