@@ -1,9 +1,15 @@
 # wrong-702: A view that travels without its base has another
 
-**Found by** a developer (a model). **Still open.**
+**Found by** a developer (a model). **Partly open.**
 
-**How it shows.** A job returns `np.zeros(1000)[:9]`, and its `base.size` is 9. Wide strides are [narrowed](wrong-701-arrays-lost-their-layout.md). A returned slice of Arrow's has the `offset` 0.
+**How it showed.** A job returned `np.zeros(1000)[:9]`, and its `base.size` was 9. Wide strides are [narrowed](wrong-701-arrays-lost-their-layout.md). A returned slice of Arrow's has the `offset` 0.
 
-**Cause.** Only the view's items travel. On the way in, the job's code tells whether it could look. Nothing tells what the client will do with a result, and to return every base would make a frame's `head()` as large as the frame.
+**Cause.** Only the view's items travelled. On the way in, the job's code tells whether it could look. Nothing tells what the client will do with a result.
 
-**Test.** `test_a_returned_view_has_its_base` is an expected failure.
+**Fix.** Views come back with their bases, while those add under 16 MiB to the result in all (`SmallBases`). A base stays behind if it could get the result refused: one of a subclass, with objects that are not plain, or that overlaps another oddly.
+
+**Cost.** A small frame's `head()` is now as large as the frame. Twice in turn on a busy machine, nine items of an array of 16 MB took 0.17 to 0.28 s, where 0.4 took 0.04 to 0.07.
+
+**Still open.** To return every base would make the `head()` of a frame of gigabytes fail, and a refusal would hit the same job. Arrays that a split loop keeps have lost their bases before the driver has them. Arrow's offsets were not tried.
+
+**Tests.** `test_a_returned_view_has_its_base` and the three after it, of which the first is an expected failure.

@@ -130,6 +130,41 @@ def test_a_buffer_of_arrow_over_a_sent_bytearray_is_refused(table):
         table.run(lambda rows, pair: 0, pair=(items, buffer))
 
 
+def behind(view):
+    return repr((view.strides, view.base.shape, view.base.tolist(), view.base.flags, view.flags))
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        lambda rows: np.zeros(1000)[:9],
+        lambda rows: np.arange(90_000).reshape(300, 300)[::-1, 7],
+        lambda rows: np.array(["a", None, 1.5], object)[:1],
+        lambda rows: np.ones(9, "i4,f8")["f1"][2:],
+    ],
+)
+def test_a_returned_view_has_its_base(table, job):
+    assert behind(table.run(job)) == behind(job([]))
+
+
 @pytest.mark.known_issue("wrong-702")
-def test_a_returned_view_has_its_base(table):
-    assert table.run(lambda rows: np.zeros(1000)[:9]).base.size == 1000
+@pytest.mark.parametrize(
+    "job", [lambda rows: np.zeros(3_000_000)[:9], lambda rows: [np.zeros(9)[:3] for t in rows][0]]
+)
+def test_a_view_of_a_large_array_or_from_a_loop_has_its_base(table, job):
+    assert table.run(job).base.size == job([0]).base.size
+
+
+def test_bases_add_little_to_a_result(table):
+    views = table.run(lambda rows: [np.full(1 << 17, n)[:1] for n in range(99)])
+    assert [each[0] for each in views] == list(range(99))
+    assert sum(each.base.nbytes for each in views) < 17 << 20
+
+
+def test_a_base_that_cannot_be_returned_stays_behind(table):
+    def job(rows):
+        items = bytearray(range(9))
+        pair = np.frombuffer(items, "u1", 6)[:1], np.frombuffer(items, "u1", 6, 3)[-1:]
+        return np.array([1, (t for t in "a")], object)[:1], *pair
+
+    assert [each.tolist() for each in table.run(job)] == [[1], [0], [8]]

@@ -9,6 +9,7 @@ from typing import Any
 _MOST_COMPARED = 100_000  # Beyond this many pairs, arrays whose bounds meet are taken to overlap.
 _FEW_BYTES = 4096
 _ALIGNMENT = 16  # Of all that malloc gives.
+_PLAIN_ITEMS = frozenset([type(None), bool, bytes, float, int, str])
 
 
 def root_of_array(array: Any) -> Any:
@@ -116,6 +117,31 @@ def copy_with_layout(items: Any, owner: str, strides: Any, misalignment: int) ->
     return made
 
 
+class SmallBases:
+    """Chooses the bases that are returned with their views, while they add at most `room` bytes."""
+
+    def __init__(self, room: int) -> None:
+        self._room = room
+        self._met: dict[int, tuple[Any, bool]] = {}
+
+    def takes(self, array: Any, root: Any) -> bool:
+        if id(root) not in self._met:
+            added = self._bytes_added(array, root)
+            self._met[id(root)] = root, (fits := added < self._room)
+            self._room -= added * fits
+        return self._met[id(root)][1]
+
+    def _bytes_added(self, array: Any, root: Any) -> int:
+        """All the room, if the rest of it might not be returnable."""
+        added = max(int(root.nbytes - array.nbytes), 0)
+        if added >= self._room or type(root) is not type(array) or root.dtype.metadata:
+            return self._room
+        if not root.dtype.hasobject:
+            return added
+        is_plain = root.dtype.kind == "O" and _PLAIN_ITEMS.issuperset(map(type, root.flat))
+        return added + sum(item.__sizeof__() for item in root.flat) if is_plain else self._room
+
+
 class Detached(Exception):
     """Two arrays share their memory in a way that cannot be rebuilt."""
 
@@ -202,7 +228,10 @@ def _covering(root: Any, arrays: list[Any]) -> Any:
     """The least part of their root that holds them."""
     bounds = list(map(_bounds_of, arrays))
     start = _bounds_of(root)[0]
-    low, high = min(low for low, _ in bounds) - start, max(high for _, high in bounds) - start
+    low, high = (
+        min(low for low, _ in bounds) - start,
+        max(high for _, high in bounds) - start,
+    )
     if high - low == root.nbytes:
         return root
     flat = sys.modules["numpy"].asarray(root).ravel("K")

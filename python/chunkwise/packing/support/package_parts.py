@@ -15,8 +15,16 @@ from typing import Any
 
 from .members import NOTES, own_members, state_of
 from .package_makers import LOSSES, LOSSES_IN_C, OF_GRAPH_VIEWS, NotMade, package_value
-from .package_memory import Detached, SentArrays, copy_with_layout, layout_of_array, root_of_array
+from .package_memory import (
+    Detached,
+    SentArrays,
+    SmallBases,
+    copy_with_layout,
+    layout_of_array,
+    root_of_array,
+)
 
+_BYTES_OF_BASES = 16 << 20
 # These are all of a value's bytes or parts, and making the last two would change the originals.
 _WHOLE = {
     "array",
@@ -50,7 +58,11 @@ def recipe_of_nan(nan: float) -> Recipe:
 
 def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
     """For those whose own pickles lose something, such as what they share. Else None."""
-    numpy, pandas, kind = sys.modules.get("numpy"), sys.modules.get("pandas"), type(value)
+    numpy, pandas, kind = (
+        sys.modules.get("numpy"),
+        sys.modules.get("pandas"),
+        type(value),
+    )
     if kind is Recipe:
         return value.parts
     if numpy is None:
@@ -60,7 +72,12 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
     if kind in (numpy.matrix, numpy.recarray, numpy.ma.MaskedArray):
         members = dict(vars(value))
         inner = members.pop("_baseclass", numpy.ndarray)
-        return ("array_as", kind.__name__, plain_array(value, arrays).view(inner), members)
+        return (
+            "array_as",
+            kind.__name__,
+            plain_array(value, arrays).view(inner),
+            members,
+        )
     if isinstance(value, numpy.void) and value.dtype.names:  # It is a view of its array.
         return "row", numpy.asarray(value)
     if kind is numpy.busdaycalendar:
@@ -97,7 +114,14 @@ def _of_frames(pandas: Any, value: Any) -> Any:
             n: v for n, v in own_members(value).items() if n not in usual and not hasattr(kind, n)
         }
         name = value.name if kind is pandas.Series else None
-        return "frame", value._mgr, name, value.attrs, value.flags.allows_duplicate_labels, own
+        return (
+            "frame",
+            value._mgr,
+            name,
+            value.attrs,
+            value.flags.allows_duplicate_labels,
+            own,
+        )
     if kind.__name__ in ("BlockManager", "SingleBlockManager"):
         blocks = []
         for block in value.blocks:
@@ -108,7 +132,13 @@ def _of_frames(pandas: Any, value: Any) -> Any:
     if kind is pandas.RangeIndex:
         return "range_index", value.start, value.stop, value.step, value.name
     if kind is pandas.MultiIndex:
-        return "multi_index", [*value._levels], [*value.codes], value.sortorder, [*value.names]
+        return (
+            "multi_index",
+            [*value._levels],
+            [*value.codes],
+            value.sortorder,
+            [*value.names],
+        )
     if isinstance(value, pandas.Index):
         return "index", value._data, value.name
     if kind.__name__ == "BlockValuesRefs":
@@ -127,22 +157,33 @@ class _Result:
     followed: set[int] = set()  # The ids of the views whose graphs are in the result too.
 
 
-def picklings_of_result() -> Iterator[None]:
-    """The driver pickles the result at each step, and sends the last. Arrays go as copies until
-    some are found to overlap, and views of graphs until their graphs are met."""
+def _picklings(small: SmallBases) -> Iterator[None]:
     bases: dict[int, Any] = {}
     lenders: dict[int, Any] = {}
+    for is_last in False, False, True:
+
+        def base_for(array: Any, root: Any) -> Any:
+            is_whole = is_last or small.takes(array, root)
+            return root if is_whole else bases.get(id(root))
+
+        _Result.arrays = SentArrays(base_for, lenders)
+        yield
+        missing, followed = _Result.arrays.missing_bases(), _views_to_follow()
+        if not missing and followed <= _Result.followed:
+            return
+        _Result.followed |= followed
+        bases = missing | bases
+
+
+def picklings_of_result() -> Iterator[None]:
+    """The driver pickles the result at each step, and sends the last. Views of large arrays go as
+    copies until some are found to overlap, and views of graphs until their graphs are met.
+    """
     try:
-        for is_last in False, False, True:
-            _Result.arrays = SentArrays(
-                lambda _, root: root if is_last else bases.get(id(root)), lenders
-            )
-            yield
-            missing, followed = _Result.arrays.missing_bases(), _views_to_follow()
-            if not missing and followed <= _Result.followed:
-                return
-            _Result.followed |= followed
-            bases = missing | bases
+        try:
+            yield from _picklings(SmallBases(_BYTES_OF_BASES))
+        except Detached:  # Their bases may overlap where the views do not.
+            yield from _picklings(SmallBases(0))
     except Detached as pair:
         _Result.refused = str(pair)
         yield
@@ -169,7 +210,11 @@ def package_recipe(value: Any) -> Any:
     package = str((value if type(value) is type else type(value)).__module__).partition(".")[0]
     if isinstance(value, types.FunctionType) and value.__module__ in OF_GRAPH_VIEWS:
         cells = [cell.cell_contents for cell in value.__closure__ or ()]
-        place = value.__module__, value.__code__.co_qualname, value.__code__.co_firstlineno
+        place = (
+            value.__module__,
+            value.__code__.co_qualname,
+            value.__code__.co_firstlineno,
+        )
         found = "graph_filter", *place, cells
     if not found and package in _TAKERS:
         found = _TAKERS[package](sys.modules.get(package), value)
@@ -218,7 +263,11 @@ def _all_about(value: Any) -> Any:
     if kind.__name__ == "busdaycalendar":
         return value.weekmask, value.holidays
     if kind.__name__ == "ChunkedArray":
-        return value.type, len(value), value.null_count  # Its items go in Arrow's own format.
+        return (
+            value.type,
+            len(value),
+            value.null_count,
+        )  # Its items go in Arrow's own format.
     if kind.__module__.startswith("networkx"):
         return sorted(_members_of_graph(value).items())
     reduced = value.__reduce_ex__(2)
@@ -390,7 +439,13 @@ def _of_scipy(scipy: Any, value: Any) -> Any:
     if kind.__name__ == "LbfgsInvHessProduct":
         return "inverse_hessian", value.sk, value.yk
     if getattr(value, "format", None) in ("csr", "csc"):
-        return "sparse", kind.__name__, value.data, (value.indices, value.indptr), value.shape
+        return (
+            "sparse",
+            kind.__name__,
+            value.data,
+            (value.indices, value.indptr),
+            value.shape,
+        )
     if getattr(value, "format", None) == "coo":
         indices = getattr(value, "coords", None) or (value.row, value.col)
         return "sparse", kind.__name__, value.data, indices, value.shape
@@ -433,7 +488,12 @@ def _of_networkx(networkx: Any, value: Any) -> Any:
         return None
     _Result.graphs[id(value)] = value
     if id(value) not in _Result.followed:
-        return ("graph", kind.__name__, _members_of_graph(value), networkx.is_frozen(value))
+        return (
+            "graph",
+            kind.__name__,
+            _members_of_graph(value),
+            networkx.is_frozen(value),
+        )
     tables = {n: v for n, v in vars(value).items() if n in ("_node", "_adj", "_succ", "_pred")}
     frozen = networkx.classes.function.frozen
     members = {n: v for n, v in own_members(value).items() if v is not frozen} | tables
@@ -451,7 +511,12 @@ def _of_sklearn(_: Any, value: Any) -> Any:
         return "loss", module, kind.__name__, vars(value)
     if module in LOSSES_IN_C:
         make, arguments, *_ = value.__reduce__()
-        return "loss", module, kind.__name__, arguments if make is kind else arguments[2] or ()
+        return (
+            "loss",
+            module,
+            kind.__name__,
+            arguments if make is kind else arguments[2] or (),
+        )
     if not isinstance(value, sys.modules["sklearn.base"].BaseEstimator):
         return None
     return "estimator", module, kind.__name__, vars(value)
