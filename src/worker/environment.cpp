@@ -28,9 +28,12 @@ constexpr const char* kProbe = R"(
 import os, site, sys, sysconfig
 print(sys.version.split()[0] + sys.abiflags)
 print(os.path.dirname(os.__file__))
-print(*filter(os.path.isdir, site.getsitepackages()), sep=":")
+print(*(folders := [*filter(os.path.isdir, site.getsitepackages())]), sep=":")
 print(sysconfig.get_config_var("TZPATH"))
-print(sys.base_prefix + "/lib", sysconfig.get_config_var("LIBDIR"), sep=":", end="")
+print(sys.base_prefix + "/lib", sysconfig.get_config_var("LIBDIR"), sep=":")
+files = [name for folder in folders if os.access(folder, os.R_OK) for name in os.listdir(folder)]
+names = {name.partition(".")[0] for name in files} - sys.stdlib_module_names - {"chunkwise"}
+print(*filter(str.isidentifier, names), sep=":", end="")
 )";
 
 // Bits depend on how work is divided, and a sandboxed process cannot start a thread anyway.
@@ -121,8 +124,9 @@ Environment probe_environment(const std::string& prefix) {
   const std::string python = fs::absolute(fs::path(prefix) / "bin/python3").lexically_normal();
   const std::vector<std::string> lines =
       absl::StrSplit(output_of({python.c_str(), "-IB", "-c", kProbe}), '\n');
-  if (lines.size() != 5) throw Error(ErrorCode::kInvalidInput, "{} does not work", python);
+  if (lines.size() != 6) throw Error(ErrorCode::kInvalidInput, "{} does not work", python);
   Environment environment{prefix, lines[0], python, lines[1], folders_in(lines[2])};
+  environment.modules = absl::StrSplit(lines[5], ':', absl::SkipEmpty());
   if (environment.standard_library == CHUNKWISE_PYTHON_STDLIB) return environment;
 
   environment.zone_folders = folders_in(lines[3]);

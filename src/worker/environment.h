@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct Environment {
   std::string executable;
   std::string standard_library;
   Folders package_folders;
+  std::set<std::string> modules;  // The top-level names in those.
   Folders zone_folders;
   // These two are empty if its Python is the one that is built into this program.
   std::string runner;

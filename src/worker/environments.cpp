@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "codegen/compile.h"
 #include "worker/library_files.h"
+#include "worker/source_imports.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -112,8 +113,25 @@ std::string Environments::versions() const {
   return fmt::to_string(fmt::join(versions, ","));
 }
 
-Interpreter Environments::match(const JobNeeds& needs) const {
-  if (needs.python.empty()) return {};
+Interpreter Environments::offering(const std::set<std::string>& modules) const {
+  Interpreter best;
+  ptrdiff_t most = 0;
+  for (const Offer& offer : offers_) {
+    const ptrdiff_t count = std::ranges::count_if(modules, [&](const std::string& module) {
+      return offer.environment && offer.environment->modules.contains(module);
+    });
+    if (count > most) best = {offer.environment, true};
+    most = std::max(most, count);
+  }
+  return best;
+}
+
+Interpreter Environments::match(const JobRequest& request, const JobNeeds& needs) const {
+  if (needs.python.empty()) {
+    // Only a job that comes from no Python has no versions to keep to.
+    const bool is_free = request.python_minor == 0 && !offers_.empty();
+    return is_free ? offering(certain_imports(request.sources)) : Interpreter();
+  }
   std::vector<std::string> reasons;
   for (const auto& [environment, trouble, version] : offers_) {
     if (!environment) {

@@ -2,6 +2,7 @@
 // thread only.
 #pragma once
 
+#include "base/job.h"
 #include "io/env.h"
 #include "jobs/needs.h"
 #include "worker/environment.h"
@@ -18,7 +19,7 @@ class Environments {
   std::string versions() const;
 
   // Throws kRefused, with what each environment lacks.
-  Interpreter match(const JobNeeds& needs) const;
+  Interpreter match(const JobRequest& request, const JobNeeds& needs) const;
 
   // Words for all of it that an answer depends on: nothing for the built-in one, and otherwise
   // kIntroduction and more.
@@ -42,6 +43,9 @@ class Environments {
     // What clients are told. If only the runner is at fault, their jobs come and hear of it.
     std::string version;
   };
+
+  // The first of those that have most of the modules. The built-in one if none has any.
+  Interpreter offering(const std::set<std::string>& modules) const;
 
   std::vector<std::shared_ptr<Watch>> watches_;
   std::vector<Offer> offers_;  // Of each.

@@ -155,11 +155,12 @@ class ProcessExecutor final : public Executor {
     const auto names_zones = [](std::string_view text) {
       return text.find("zoneinfo") != text.npos;
     };
+    const Interpreter interpreter = environments_.match(request, needs);
     return describe_libraries(
                names_zones(request.parameters) ||
                std::ranges::any_of(request.sources, names_zones, &SourceUnit::text) ||
-               !needs.packages.empty()) +
-           Environments::describe(environments_.match(needs));
+               interpreter.has_packages) +
+           Environments::describe(interpreter);
   }
 
   std::string libraries_like(std::string_view others) const override {
@@ -170,7 +171,7 @@ class ProcessExecutor final : public Executor {
   std::string pythons() const override { return environments_.versions(); }
 
   Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
-    const Interpreter interpreter = environments_.match(link.needs());
+    const Interpreter interpreter = environments_.match(request, link.needs());
     return unless_files_change(edition_, interpreter,
                                drive_to_end(std::move(user), interpreter, request, link));
   }
