@@ -1,6 +1,6 @@
 # Receipts of small tables say `parallel` too readily
 
-**Found by** the project's own documents ([unseen jobs](../unseen-jobs.md)). **Still open.**
+**Found by** the project's own documents ([unseen jobs](../unseen-jobs.md)). **Partly open.**
 
 **How it shows.** `parallel` means that no work for each record ran in one place. A loop that appends a float for every record is `partly` on
 150,000 records, and `parallel` on 2,000. A digest that never forgets its start is `partly` when 2,000 records are cut into pieces of about 250, and
@@ -9,7 +9,7 @@
 **Causes.** `PassStage::judge` overlooks the driver's work until there are 100,000 items of it. And `Chain::serial_records` counts waiting only after
 three repairs, which so few pieces never need.
 
-**Tests.** `tests/differential/test_receipt_modes.py` has each as an expected failure, beside the size at which the receipt is right.
+**Tests.** `tests/differential/test_receipt_modes.py` has both, the first as an expected failure.
 
 **What failed.** Lowering the 100,000 to 100 mends the first example and not the second. It also fails 39 of the 197 tests of cases, documented jobs and
 workload jobs, which run on small tables. They were not gone through one by one. On a small table, state of a bounded size can look like work for each
@@ -23,6 +23,8 @@ A verdict from the plan was tried for the first cause: `partly` if a sink keeps 
 It was not kept, because seven tests of the language and of outputs ask for `parallel` of loops that print or keep something for each record, and it leaves the second cause as it is.
 
 A fourth attempt asked the forecaster at the first repair of up to three pieces, and said `partly` if no rule explained the carry and a third of the records had waited. No written case changed, but neither did
-the open test of the digest. Why was not traced, and it was not kept.
+the open test of the digest. It was not kept. A trace later showed why: that run has four links, not two, and ends after two repairs.
 
-So no verdict tried so far satisfies both the two open tests and those that ask for `parallel` on small tables. A fix has to begin by deciding, for each of the latter, what it gets on a large table.
+**The second cause is fixed.** With fewer than three repairs, a pass is `partly` if most records have waited, and lie in links whose two runs fit no rule of the forecaster. That changes no repair.
+
+For the first, no verdict tried so far satisfies both the open test and those that ask for `parallel` on small tables. A fix has to begin by deciding, for each of the latter, what it gets on a large table.

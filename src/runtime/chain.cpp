@@ -503,9 +503,19 @@ std::vector<Rerun> Chain::second_round(const SumSoFar& at_entry) {
 
 uint64_t Chain::serial_records() const {
   // Guesses that end in the true carry need one round to rejoin, or two if they forget slowly.
-  return is_slow_ || (tries_.repairs > 2 && (tries_.way > Way::kForecasts || !tries_.explained))
-             ? waited_records_
-             : 0;
+  if (is_slow_ || (tries_.repairs > 2 && (tries_.way > Way::kForecasts || !tries_.explained)))
+    return waited_records_;
+  if (tries_.repairs == 0 || !carries_across_keys(program_) ||
+      2 * waited_records_ <= span_of(links_).records)
+    return 0;
+  // A few pieces have all run in turn before any forecast is due.
+  uint64_t defying = 0;
+  for (const Link& link : links_) {
+    if (earlier_.contains(begin_of(link)) && link.end < LinkEnd::kStop &&
+        defies_forecasts(samples_of(link)))
+      defying += link.records;
+  }
+  return defying;
 }
 
 void Chain::accept_merged(std::vector<Link> links) {

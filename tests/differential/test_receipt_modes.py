@@ -30,7 +30,7 @@ def test_a_list_that_the_driver_puts_together_is_partly_parallel(records):
     assert split(KEEPS_ALL, numbers(records), piece_records=records // 8).modes == {"partly"}
 
 
-@pytest.mark.parametrize("piece_records", [250, pytest.param(2000, marks=OPEN)])
+@pytest.mark.parametrize("piece_records", [250, 2000])
 def test_pieces_that_wait_for_one_another_are_partly_parallel(piece_records):
     assert split(NEVER_FORGETS, numbers(2000), piece_records=piece_records).modes == {"partly"}
 
