@@ -15,7 +15,8 @@ The first two rules were checked against 3.14 on [the same inputs](wrong-20-odd-
 
 **Tests.** `times_that_cannot_be_read`, `the_hour_24*`, `base64*` and `weekday_*` in `tests/client/versions.txt`, and `enum_with_a_dataclass*` in `state.txt`. `test_an_enum_whose_mix_in_stores_its_arguments`.
 
-Two more were given back later:
+Three more were given back later:
 
 - `csv.writer` with `skipinitialspace`. Newer Pythons quote an empty field if the delimiter is a space, so the cluster refuses only such a field, when the job meets it (`test_an_empty_field_between_spaces`).
 - An enum whose mix-in computes in its `__init__`, on 3.11.2. Each value is made without it and then filled (`test_an_enum_whose_mix_in_has_an_init`). That fails for values that hash or compare by their state, as Python does both before they are filled.
+- `_replace(**changes)` under `except ValueError`, from 3.13. The cluster now raises the client's `TypeError` for an unknown field (`replacing_*` in `versions.txt`).

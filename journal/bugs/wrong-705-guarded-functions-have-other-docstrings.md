@@ -1,9 +1,17 @@
 # wrong-705: Guarded functions have other docstrings
 
-**Found by** a developer (a model), in 53 expressions sent from Python 3.13 to a cluster without it. Of the others, 32 were right, and 20 refused. **Still open.**
+**Found by** a developer (a model), in 53 expressions sent from Python 3.13 to a cluster without it. **Partly open.**
 
-**How it shows.** `vars.__doc__` is a signature in a job. So is `sum.__doc__` for a newer client.
+**How it showed.** `vars.__doc__` was a signature in a job, and `random.seed.__name__` was empty.
 
-**Cause.** The cluster puts functions of its own in their places, in many files, and pybind11 writes their docstrings. No fix was tried.
+**Cause.** The cluster puts functions of its own in their places, and pybind11 wrote their names and docstrings.
 
-**Test.** `test_a_guarded_function_has_its_docstring` is an expected failure.
+**Fix.** `looking_like` makes such a function answer with the real one's name, docstring, signature and text. It gets no library name from that, or a piece could call the real one past its guard.
+A copy of the real function with another body was rejected, as CPython would find the two equal.
+
+**Still open.** All callables of the loaded library and of NumPy were compared between a job and its client, on 3.11. About 35 are of another class, as a guard in Python would add a frame to tracebacks and to the depth of recursion.
+Five helpers of `json`, `pprint` and `zoneinfo` that are not documented keep pybind11's names. A newer client without its environment gets the docstrings of 3.11.
+
+**Tests.** `test_a_guarded_function_has_its_docstring`. The two after it are expected failures.
+
+**Cost.** None for a call.

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cpython/convert.h"
+#include "cpython/likeness.h"
 #include "cpython/objects.h"
 #include "cpython/package_calls.h"
 #include "program/packages.h"
@@ -118,7 +119,7 @@ std::optional<std::string> library_name(py::handle object) {
     auto name = text_attribute(object, "__name__");
     return name && is_standard_module(*name) ? name : std::nullopt;
   }
-  if (!is_callable_definition(object.ptr())) return std::nullopt;
+  if (!is_callable_definition(object.ptr()) || is_lookalike(object)) return std::nullopt;
   // That name stands for a sum without compensation (frontend/hooks/versioned_sum.h).
   static const py::handle kSum = for_ever(library_object("builtins.sum"));
   if (PY_MINOR_VERSION >= 12 && object.is(kSum)) return std::nullopt;

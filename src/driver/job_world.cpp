@@ -7,6 +7,7 @@
 #include "base/built_in_support.h"
 #include "cpython/convert.h"
 #include "cpython/dict_digest.h"
+#include "cpython/likeness.h"
 #include "cpython/nans.h"
 #include "cpython/packages.h"
 #include "cpython/set_twins.h"
@@ -62,6 +63,9 @@ JobWorld::JobWorld(const JobRequest& request)
       stdout_(sys_.attr("stdout")),
       stderr_(sys_.attr("stderr")) {
   builtins_["__import__"] = make_import(modules_);
+  for (const char* name : {"__import__", "compile", "eval", "id"}) {
+    looking_like(library_object("builtins").attr(name), builtins_[name]);
+  }
   builtins_["sum"] = sum_of_python(request.python_minor);
   follow_client({.minor = request.python_minor > PY_MINOR_VERSION ? request.python_minor : 0});
   sys_.attr("stdout") = output_;

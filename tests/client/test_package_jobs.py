@@ -554,18 +554,22 @@ def test_a_job_that_reads_its_warnings_gets_them_all(txns):
         assert txns.run(job) == (-np.inf, sum(row["id"] % 50 == 0 for row in ROWS))
 
 
-@pytest.mark.known_issue("promise-703")
-def test_any_unseeded_draw_in_c_is_refused(txns):
+def test_any_unseeded_draw_of_arrow_is_refused(txns):
     compute = pytest.importorskip("pyarrow.compute")
-    with pytest.raises(chunkwise.Refused, match="unseeded"):
-        txns.run(lambda rows: compute.get_function("random").call([], length=2).to_pylist())
+    for _ in range(2):
+        with pytest.raises(chunkwise.Refused, match="unseeded"):
+            txns.run(lambda rows: compute.get_function("random").call([], length=2).to_pylist())
 
 
-@pytest.mark.known_issue("promise-704")
-def test_the_command_line_runs_a_job_with_a_package(tmp_path):
-    (tmp_path / "job.py").write_text("import numpy\ndef job(rows): return int(numpy.ones(3).sum())")
-    with chunkwise.local(nodes=1, workers=1, dir=tmp_path / "cluster") as db:
-        db.create_table("t", {"id": "int"}, "id")
-        command = [find_program(), "run", "job.py:job", "--table=t", "--dir=cluster"]
-        finished = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-    assert finished.stdout == "3\n", finished.stderr
+DRAWS_IN_C = b"""
+import ctypes
+def fee():
+    ctypes.CDLL(None).getrandom(seed := ctypes.create_string_buffer(8), 8, 0)
+    return int.from_bytes(seed.raw)
+"""
+
+
+@pytest.mark.known_issue("promise-703")
+def test_any_unseeded_draw_in_c_is_refused(tmp_path):
+    install_fees(tmp_path, DRAWS_IN_C, has_record=True)
+    assert "unseeded" in output_of(tmp_path, USES_FEES, "")

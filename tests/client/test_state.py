@@ -208,8 +208,28 @@ def test_an_enum_whose_mix_in_has_an_init(notebook, more):
     notebook.compare()
 
 
-@pytest.mark.known_issue("wrong-705")
+GUARDED = """vars sum id random.seed random.random random.Random.setstate warnings.simplefilter
+    operator.is_ abc.ABCMeta.register zoneinfo.available_timezones sys.getsizeof""".split()
+
+
+@pytest.mark.skipif(sys.version_info.minor > 11, reason="the docstrings are those of 3.11")
+@pytest.mark.parametrize("name", GUARDED)
 @pytest.mark.bare
-def test_a_guarded_function_has_its_docstring(notebook):
-    notebook.run("def job(rows): return vars.__doc__")
+def test_a_guarded_function_has_its_docstring(notebook, name):
+    notebook.run("import abc, operator, random, sys, warnings, zoneinfo")
+    notebook.run(f"def job(rows): return {name}.__name__, {name}.__qualname__, {name}.__doc__")
+    notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-705")
+@pytest.mark.skipif(sys.version_info.minor < 13, reason="it changed in 3.13")
+@pytest.mark.bare
+def test_a_docstring_of_the_library_is_the_clients(notebook):
+    notebook.run("import random\ndef job(rows): return random.seed.__doc__")
+    notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-705")
+def test_a_guarded_function_has_its_class(notebook):
+    notebook.run("import warnings\ndef job(rows): return type(warnings.simplefilter).__name__")
     notebook.compare()

@@ -289,12 +289,13 @@ def test_a_url_that_starts_with_four_slashes(notebook, call):
 @pytest.mark.parametrize(
     "minor, body",
     [
+        (13, "try: return tuple(Point(1)._replace(**{'x': 2}))\n except ValueError: pass"),
+        (12, "return csv.writer(io.StringIO(), skipinitialspace=True).writerow(['a'])"),
         pytest.param(
-            13,
-            "try: return tuple(Point(1)._replace(**{'x': 2}))\n except ValueError: pass",
+            12,
+            "return csv.writer(io.StringIO(), dialect='unix').writerow(['a'])",
             marks=pytest.mark.known_issue("promise-50"),
         ),
-        (12, "return csv.writer(io.StringIO(), skipinitialspace=True).writerow(['a'])"),
     ],
 )
 @pytest.mark.bare

@@ -57,7 +57,14 @@ _PATTERNS = "compile|search|match|fullmatch|findall|finditer|split|sub|subn|expa
 
 def _kinds_are_followed() -> bool:
     """The cluster can take all kinds from the IPv4 address. Some releases take only a few."""
-    plain = "240.0.0.1", "224.0.0.1", "169.254.0.1", "100.64.0.1", "127.0.0.1", "0.0.0.0"
+    plain = (
+        "240.0.0.1",
+        "224.0.0.1",
+        "169.254.0.1",
+        "100.64.0.1",
+        "127.0.0.1",
+        "0.0.0.0",
+    )
     return all(
         getattr(ip_address(f"::ffff:{address}"), kind) == getattr(ip_address(address), kind)
         for address in plain
@@ -94,7 +101,11 @@ CHANGES = [
         "<splitlines of 1>|<any value as a flag>",
         _TYPE,
     ),
-    Change(12, "the set of methods of that class", f"hasattr|<getattr of 3> {_NEW_ATTRIBUTES}"),
+    Change(
+        12,
+        "the set of methods of that class",
+        f"hasattr|<getattr of 3> {_NEW_ATTRIBUTES}",
+    ),
     Change(12, "the set of methods of that class", _NEW_ATTRIBUTES, _ATTRIBUTE),
     Change(13, "exec, or a change to locals()", "<changes locals>|<exec of 1>"),
     Change(13, "classmethod on another decorator", "<class property>"),
@@ -149,7 +160,6 @@ CHANGES = [
         "the class of Optional and Union",
         f"Optional|Union {_HINTS} <class of a hint>",
     ),
-    Change(13, "the error of _replace", "<_replace of a dict>", f"{_VALUE} {_TYPE}"),
     Change(14, "pow of three with __rpow__", "__rpow__ <pow of 3>", _TYPE),
     Change(
         12,
@@ -170,7 +180,12 @@ CHANGES = [
         "suppress ExceptionGroup|BaseExceptionGroup",
     ),
     Change(13, "json's indent with skipkeys", "<skipkeys=> <indent=>"),
-    Change(12, "that keyword of dataclasses", "dataclasses <module=>|<decorator=>|<doc=>", _TYPE),
+    Change(
+        12,
+        "that keyword of dataclasses",
+        "dataclasses <module=>|<decorator=>|<doc=>",
+        _TYPE,
+    ),
     Change(13, "ChainMap.fromkeys with iterable=", "ChainMap fromkeys <iterable=>"),
     Change(14, "get_type_hints with format=", "get_type_hints <format=>", _TYPE),
     Change(13, "hashlib with string=", "hashlib blake2b|blake2s|new <string=>", _TYPE),

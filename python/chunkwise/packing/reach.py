@@ -514,8 +514,6 @@ def _tests(user: ast.AST) -> bool:
 def _marks_of_call(call: ast.Call, parent: ast.AST | None) -> Iterator[str]:
     name, count = _callee(call), len(call.args)
     yield f"<{name} of {count}>"
-    if name == "_replace" and any(each.arg is None for each in call.keywords):
-        yield "<_replace of a dict>"
     yield from ["<value of close>"] * (name == "close" and not isinstance(parent, ast.Expr))
     if name == "dir" or (name == "vars" and call.args and _is_class(call.args[0])):
         yield from ["<lists a class>"] * _is_listed(parent)

@@ -4,6 +4,7 @@ A version number does not tell which fixes a Python has. So both sides answer th
 """
 
 import base64
+import collections
 import csv
 import enum
 import functools
@@ -76,6 +77,14 @@ def _quotes_any_line_break() -> bool:
     return '"' in written.getvalue()
 
 
+def _replace_raises_type_error() -> bool:
+    replace: Callable[..., object] = collections.namedtuple("Empty", "")()._replace
+    try:
+        return _works(functools.partial(replace, missing=1))
+    except TypeError:
+        return True
+
+
 _OF_IPV6 = "ip_address ip_network ip_interface IPv6Address IPv6Network IPv6Interface"
 # The changes that the cluster can follow (src/driver/guard/client_python.cpp): the words of which a
 # job that may reach one has any, and whether this Python has it.
@@ -85,6 +94,7 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
         "tee",
         lambda: all(itertools.tee(it)[0] is not it for it in itertools.tee("a")),
     ),
+    "_replace": ("_replace", _replace_raises_type_error),
     "%H": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%H")),
     "%I": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%I")),
     "uuid": (

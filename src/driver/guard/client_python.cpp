@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/internals.h"
+#include "cpython/likeness.h"
 #include "cpython/versioned_dataclass.h"
 #include "cpython/versioned_ordered_dict.h"
 #include "cpython/versioned_sort.h"
@@ -54,9 +55,9 @@ void store(py::handle module, const char* name, const py::object& value) {
 }
 
 void replace(py::handle owner, const char* name, const py::object& value) {
-  undoings().emplace_back(
-      [owner, name, old = py::object(owner.attr("__dict__")[name])] { store(owner, name, old); });
-  store(owner, name, value);
+  const py::object old = owner.attr("__dict__")[name];
+  undoings().emplace_back([owner, name, old] { store(owner, name, old); });
+  store(owner, name, PyCFunction_Check(value.ptr()) ? looking_like(old, value) : value);
 }
 
 void replace(py::handle function, PyCFunction body) {
@@ -260,7 +261,7 @@ void watch_ranges(const char* type, const std::vector<const char*>& ranges) {
   });
   // In place, as a new member of the class would be taken for the job's own patch.
   undoings().emplace_back([property, real] { property.attr("__init__")(real); });
-  property.attr("__init__")(getter);
+  property.attr("__init__")(looking_like(real, getter));
 }
 
 // Its answers are cached, and must come from is_private each time.
@@ -281,8 +282,9 @@ void wrap_without_last_space() {
             real.attr("_handle_long_word")(self, chunks, line, used, width);
           }
         });
-    const py::dict members(py::arg("_handle_long_word") =
-                               checked(PyInstanceMethod_New(handle.ptr())));
+    const py::dict members(
+        py::arg("_handle_long_word") = checked(PyInstanceMethod_New(handle.ptr())),
+        py::arg("__doc__") = real.attr("__doc__"));
     return library_object("builtins.type")("TextWrapper", py::make_tuple(real), members).release();
   }();
   replace(py::module_::import("textwrap"), "TextWrapper",
@@ -519,12 +521,28 @@ void read_times_of_later_uuids() {
     return (high >> py::int_(16) << py::int_(12)) | (high & py::int_(0xfff));
   });
   undoings().emplace_back([property, real] { property.attr("__init__")(real); });
-  property.attr("__init__")(getter);
+  property.attr("__init__")(looking_like(real, getter));
+}
+
+// `_replace` raises a TypeError for an unknown field. Each named tuple has its own such function,
+// but they all look for the class among their module's names first.
+void raise_type_errors_in_replace() {
+  static const py::handle make =
+      py::cpp_function([](const py::str& message) {
+        const bool is_of_replace = message.attr("startswith")("Got unexpected field").cast<bool>();
+        return py::handle(is_of_replace ? PyExc_TypeError : PyExc_ValueError)(message);
+      }).release();
+  const py::module_ module = py::module_::import("collections");
+  undoings().emplace_back([module] {
+    py::handle(PyModule_GetDict(module.ptr())).attr("pop")("ValueError", py::none());
+  });
+  store(module, "ValueError", py::reinterpret_borrow<py::object>(make));
 }
 
 // These came in patch releases too, so the client says which it has (packing/releases.py).
 void follow_change(std::string_view change) {
   if (change == "textwrap") wrap_without_last_space();
+  if (change == "_replace") raise_type_errors_in_replace();
   if (change == "tee") copy_tees();
   if (change == "%H") read_hours_after_a_space("H", R"(\d)");
   if (change == "%I") read_hours_after_a_space("I", "[1-9]");

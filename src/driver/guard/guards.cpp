@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/internals.h"
+#include "cpython/likeness.h"
 #include "cpython/nans.h"
 #include "cpython/package_calls.h"
 #include "cpython/package_watch.h"
@@ -138,12 +139,13 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
   return done ? 0 : -1;
 }
 
-py::object guarded(py::object original, const char* what, Test applies = {}) {
-  return py::cpp_function([original = std::move(original), what, applies = std::move(applies)](
-                              const py::args& arguments, const py::kwargs& keywords) {
+py::object guarded(const py::object& original, const char* what, Test applies = {}) {
+  const py::cpp_function ours([original, what, applies = std::move(applies)](
+                                  const py::args& arguments, const py::kwargs& keywords) {
     if (!applies || applies(arguments)) refuse_for_job(what);
     return original(*arguments, **keywords);
   });
+  return looking_like(original, ours);
 }
 
 void guard(py::handle owner, std::initializer_list<const char*> names, const char* what,
@@ -182,7 +184,7 @@ void guard_randomness() {
   const py::object type = random.attr("Random");
   const py::object shared = random.attr("_inst");
   const auto replace = [&](const char* name, const py::cpp_function& method) {
-    type.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
+    type.attr(name) = checked(PyInstanceMethod_New(looking_like(type.attr(name), method).ptr()));
     random.attr(name) = shared.attr(name);
   };
   replace("seed", py::cpp_function(
@@ -217,8 +219,8 @@ void guard_randomness() {
 std::string not_on_the_cluster(const std::string& module) {
   if (has_packages()) return fmt::format("import {}, which its environment lacks", module);
   return fmt::format(
-      "import {}; only the standard library is offered, unless the Python client finds the import "
-      "and the cluster has its environment",
+      "import {}; only the standard library is offered, unless an environment has the package "
+      "and the Python client finds the import, or it is unindented",
       module);
 }
 
@@ -260,7 +262,8 @@ void guard_locks() {
         return real(lock, blocking, timeout);
       },
       py::arg("self"), py::arg("blocking") = true, py::arg("timeout") = -1);
-  members["acquire"] = checked(PyInstanceMethod_New(acquire.ptr()));
+  members["acquire"] =
+      checked(PyInstanceMethod_New(looking_like(members["acquire"], acquire).ptr()));
   PyType_Modified(type);
 }
 

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/internals.h"
+#include "cpython/likeness.h"
 #include "cpython/objects.h"
 #include "cpython/package_calls.h"
 #include "cpython/package_watch.h"
@@ -82,7 +83,7 @@ def guarded(plain):
             self.lock.is_seeded, self.has_no_seed = True, False
 
     Guarded.__name__ = Guarded.__qualname__ = plain.__name__
-    Guarded.has_no_seed = False
+    Guarded.__doc__, Guarded.has_no_seed = plain.__doc__, False
     return Guarded
 
 def without_seed(make, kind=guarded(random.MT19937)):
@@ -109,17 +110,17 @@ copy_with(random.RandomState, random.RandomState)
 _packages.NAMES[default_rng] = _packages.NAMES[real]
 )";
 
-// For `frame.query("x > @limit")` and `numpy.bmat("a, b")`, and for Arrow, which seeds itself in C.
+// For `frame.query("x > @limit")` and `numpy.bmat("a, b")`.
 constexpr const char* kLookups = R"(
 import functools, sys
 
-def wire(owner, name, applies, event=(EVENT,)):
+def wire(owner, name, applies):
     real = getattr(owner, name)
 
     @functools.wraps(real)
     def wired(*arguments, **keywords):
         if applies(*arguments, **keywords):
-            sys.audit(*event)
+            sys.audit(EVENT)
         return real(*arguments, **keywords)
 
     setattr(owner, name, wired)
@@ -128,18 +129,28 @@ if scope := sys.modules.get("pandas.core.computation.scope"):
     wire(scope.Scope, "resolve", lambda self, key, is_local: is_local or not self.has_resolvers)
 if matrices := sys.modules.get("numpy.matrixlib.defmatrix"):
     wire(matrices, "_from_string", lambda *_: True)
-if compute := sys.modules.get("pyarrow.compute"):
-    def is_unseeded(*_, initializer="system", options=None, **others):
-        if isinstance(options, dict):
-            return is_unseeded(**options)
-        return initializer == "system" if options is None else "SystemRandom" in repr(options)
+)";
 
-    def calls_unseeded(name, args=(), options=None, *_, **others):
-        return name == "random" and is_unseeded(options=options)
+// Arrow draws a seed in C even when it is given one, so only a call's options tell.
+constexpr const char* kUnseededArrow = R"(
+import functools, sys
 
-    refusal = "chunkwise.refuse", "use unseeded randomness; give an initializer"
-    wire(compute, "random", is_unseeded, refusal)
-    wire(compute, "call_function", calls_unseeded, refusal)
+def guarded(real, name_of):
+    @functools.wraps(real)
+    def call(*given, **named):
+        options = given[2] if len(given) > 2 else named.get("options")
+        draws = name_of(*given, **named) == "random"
+        if draws and (options is None or "SystemRandom" in repr(options)):
+            sys.audit("chunkwise.refuse", "use unseeded randomness; give an initializer")
+        return real(*given, **named)
+
+    return call
+
+if compute := sys.modules.get("pyarrow._compute"):
+    call = guarded(compute.Function.call, lambda function, *_, **others: function.name)
+    set_member(compute.Function, "call", call)
+    plan = guarded(compute.Expression._call, lambda function_name, *_, **others: function_name)
+    set_member(compute.Expression, "_call", staticmethod(plan))
 )";
 
 // Arrow hands its work to a pool even if that has one thread.
@@ -159,7 +170,7 @@ if "pyarrow" in sys.modules:
         from pyarrow._acero import Declaration
 
         def run_here(real):
-            return lambda self, use_threads=True: real(self, False)
+            return functools.wraps(real)(lambda self, use_threads=True: real(self, False))
 
         for name in "to_reader", "to_table":
             set_member(Declaration, name, run_here(getattr(Declaration, name)))
@@ -202,12 +213,12 @@ void watch_seeding(const py::object& without_seed) {
 void watch_jumps() {
   for (const char* name : {"MT19937", "PCG64", "PCG64DXSM", "Philox"}) {
     const py::object type = py::module_::import("numpy.random").attr(name);
-    const py::cpp_function jumped([real = py::object(type.attr("__dict__")["jumped"])](
-                                      const py::args& arguments, const py::kwargs& keywords) {
+    const py::object real = type.attr("__dict__")["jumped"];
+    const py::cpp_function jumped([real](const py::args& arguments, const py::kwargs& keywords) {
       const Scoped seeding(is_seeding, true);
       return real(*arguments, **keywords);
     });
-    set_member(type, "jumped", checked(PyInstanceMethod_New(jumped.ptr())));
+    set_member(type, "jumped", checked(PyInstanceMethod_New(looking_like(real, jumped).ptr())));
   }
 }
 
@@ -231,7 +242,9 @@ void guard_numpy() {
   py::exec(kLookups, py::dict(py::arg("EVENT") = kSeesVariablesEvent));
   watch_seeding(generators["without_seed"]);
   watch_jumps();
-  py::exec(kArrowWithoutThreads, py::dict(py::arg("set_member") = py::cpp_function(set_member)));
+  for (const char* text : {kUnseededArrow, kArrowWithoutThreads}) {
+    py::exec(text, py::dict(py::arg("set_member") = py::cpp_function(set_member)));
+  }
   // A piece sends a copy of an array, without the one whose memory it had.
   wire_array_owners([](PyObject*) { return has_kept_array && running() != nullptr; });
   // Each read of a held collection gives another copy, and nothing would notice a change to one.

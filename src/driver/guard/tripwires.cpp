@@ -5,13 +5,16 @@
 #include <bit>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/effort.h"
 #include "cpython/internals.h"
+#include "cpython/likeness.h"
 #include "cpython/packages.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/package_guards.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
@@ -106,13 +109,12 @@ void wire_functions(const char* module, std::initializer_list<const char*> names
                     Test applies = nullptr) {
   const py::module_ owner = py::module_::import(module);
   for (const char* name : names) {
-    owner.attr(name) = py::cpp_function(
-        [=, real = py::object(owner.attr(name))](const py::args& arguments,
-                                                 const py::kwargs& keywords) {
-          if (applies == nullptr || applies(arguments)) trip(name, sees);
-          return real(*arguments, **keywords);
-        },
-        py::name(name), py::scope(owner));
+    const py::cpp_function wired([=, real = py::object(owner.attr(name))](
+                                     const py::args& arguments, const py::kwargs& keywords) {
+      if (applies == nullptr || applies(arguments)) trip(name, sees);
+      return real(*arguments, **keywords);
+    });
+    owner.attr(name) = looking_like(owner.attr(name), wired);
   }
 }
 
@@ -138,7 +140,19 @@ bool may_raise_warnings(const py::args& arguments) {
 struct WiredAttribute {
   static constexpr const char* kName = "chunkwise.attribute";
   static std::vector<PyType_Slot> slots() {
-    return {slot<get>(Py_tp_descr_get), slot<set>(Py_tp_descr_set)};
+    return {slot<get>(Py_tp_descr_get), slot<set>(Py_tp_descr_set), slot<attribute>(Py_tp_getattro),
+            slot<text>(Py_tp_repr)};
+  }
+
+  static PyObject* attribute(PyObject* self, PyObject* name) {
+    const bool describes =
+        among(text_of(name), {"__doc__", "__name__", "__objclass__", "__qualname__"});
+    return PyObject_GenericGetAttr(
+        describes ? NativeType<WiredAttribute>::of(self).real.ptr() : self, name);
+  }
+
+  static PyObject* text(PyObject* self) {
+    return PyObject_Repr(NativeType<WiredAttribute>::of(self).real.ptr());
   }
 
   static PyObject* get(PyObject* self, PyObject* object, PyObject* type) {
@@ -226,12 +240,14 @@ void wire_decimal_flags() {
 // Pieces do not know what was registered. A module may register its own classes as it is imported.
 void wire_virtual_subclasses() {
   const py::object type = library_object("abc.ABCMeta");
-  type.attr("register") = py::cpp_function(
+  const py::cpp_function wired(
       [real = py::object(type.attr("register"))](py::handle self, py::handle subclass) {
         trip("ABC.register", Sees::kState);
         return real(self, subclass);
       },
-      py::name("register"), py::is_method(type), py::arg("subclass"));
+      py::name("register"), py::arg("cls"), py::arg("subclass"));
+  type.attr("register") =
+      checked(PyInstanceMethod_New(looking_like(type.attr("register"), wired).ptr()));
 }
 
 // Pieces may give a NaN another sign. The function stays the same object, so that it keeps its

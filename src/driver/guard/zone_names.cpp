@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cpython/convert.h"
+#include "cpython/likeness.h"
 #include "driver/guard/guards.h"
 #include "driver/support.h"
 #include "frontend/interrupt.h"
@@ -19,7 +20,7 @@ bool listing = false;
 void install_zone_names() {
   const py::module_ module = py::module_::import("zoneinfo");
   constexpr const char* kName = "available_timezones";
-  module.attr(kName) = py::cpp_function(
+  const py::cpp_function list(
       [real = py::object(module.attr(kName))]() -> py::object {
         const py::object sent = from_support("zone_names");
         if (sent && !sent.is_none()) return py::set(sent);
@@ -27,6 +28,7 @@ void install_zone_names() {
         return real();
       },
       py::name(kName), py::scope(module));
+  module.attr(kName) = looking_like(module.attr(kName), list);
   // It is asked for a zone that has no file here.
   const py::module_ loader = py::module_::import("zoneinfo._common");
   loader.attr("load_tzdata") = py::cpp_function([real = py::object(loader.attr("load_tzdata"))](

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cpython/convert.h"
+#include "cpython/likeness.h"
 #include "frontend/interrupt.h"
 
 namespace chunkwise {
@@ -94,9 +95,9 @@ py::handle make_sum(Care care) {
     // The real one refuses strings as a start.
     return Sum(iterable, own_sum()(py::tuple(), start)).run(care);
   };
-  return py::cpp_function(sum, py::name("sum"), py::arg("iterable"), py::pos_only(),
-                          py::arg("start") = 0)
-      .release();
+  const py::cpp_function ours(sum, py::name("sum"), py::arg("iterable"), py::pos_only(),
+                              py::arg("start") = 0);
+  return looking_like(own_sum(), ours).release();
 }
 
 py::handle sum_with(Care care) {
