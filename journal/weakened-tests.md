@@ -34,6 +34,8 @@ An audit of release 0.4 listed tests that were changed until they passed, and mo
 | `test_streams.py`: two cases stop where they went on | stricter |
 | `test_a_users_large_changes_wait_for_the_log_to_be_trimmed` holds the trim back with a killed node, not a distant flush | as strict, by a second reader (a model). The sizes, the 100 tries, the timeout and all three checks are the same, and both cases fail on 0.4. The old form relied on hang-662 |
 | a commit through another table gets another message | stricter: both tables are checked |
+| wrong-412's expected failure moved from `fees.ZONE` to `fees.first`, and the package `FEES` grew | stricter, by a second reader (a model). `ZONE` must now be refused by name, and every other case keeps its outcome. `fee()` adds `first`, so the new case shows a real wrong answer |
+| `test_an_enum_whose_mix_in_has_an_init` is an expected failure only in part | stricter, by the same reader. It still compares `legs`, and now an alias, each value and the lookup by value. What is still refused stays a strict expected failure |
 
 No other line that was removed from a test since 0.4 made it less strict.
 
