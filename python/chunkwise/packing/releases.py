@@ -78,9 +78,9 @@ def _quotes_any_line_break() -> bool:
 
 
 def _replace_raises_type_error() -> bool:
-    replace: Callable[..., object] = collections.namedtuple("Empty", "")()._replace
+    Empty = collections.namedtuple("Empty", [])
     try:
-        return _works(functools.partial(replace, missing=1))
+        return _works(functools.partial(Empty()._replace, missing=1))
     except TypeError:
         return True
 

@@ -139,7 +139,7 @@ class SmallBases:
         if not root.dtype.hasobject:
             return added
         is_plain = root.dtype.kind == "O" and _PLAIN_ITEMS.issuperset(map(type, root.flat))
-        return added + sum(item.__sizeof__() for item in root.flat) if is_plain else self._room
+        return added + sum(int(item.__sizeof__()) for item in root.flat) if is_plain else self._room
 
 
 class Detached(Exception):
