@@ -313,4 +313,4 @@ def test_a_strangers_job_keeps_no_old_versions_of_other_tables(start_cluster):
         ours.write([{"id": 1}])
         return cluster.status()["oldest_snapshot"] > old
 
-    wait_until(has_expired)
+    wait_until(has_expired, 8)
