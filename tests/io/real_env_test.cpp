@@ -261,6 +261,29 @@ TEST(Frames, WithdrawnMessagesAndReceiptsLeaveTheOthersWhole) {
   EXPECT_FALSE(reader.take_receipt() || reader.has_large());
 }
 
+TEST(Frames, SignalsMayComeBetweenAnyFramesOfAnyLane) {
+  const ClusterId cluster{7};
+  for (const size_t frame_bytes : {1, 8 << 10}) {
+    const std::vector<Bytes> messages = {Bytes(30'000, 's'), Bytes(100'000, 'l')};
+    FrameWriter writer(cluster);
+    ASSERT_TRUE(writer.add(messages[0]) && writer.add(messages[1]) &&
+                writer.add(Bytes(3 << 20, 'w')));
+    FrameReader reader(cluster);
+    std::vector<Bytes> received;
+    while (writer.has_large()) {
+      writer.add_receipt();
+      const Bytes wire = writer.take(frame_bytes);
+      writer.withdraw("ww");
+      std::string_view rest = wire;
+      while (auto message = reader.read(rest)) {
+        received.push_back(*message);
+      }
+      ASSERT_TRUE(reader.take_receipt());
+    }
+    EXPECT_TRUE(received == messages);
+  }
+}
+
 TEST(Frames, AnyCutGivesTheSameMessagesAndAnyFlipIsCaught) {
   const ClusterId cluster{7};
   FrameWriter writer(cluster);

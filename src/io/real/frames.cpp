@@ -14,6 +14,7 @@ constexpr size_t kFrameBytes = size_t{128} << 10;
 constexpr std::array<size_t, kLanes> kLargestMessage = {kMaxOvertakingBytes, 2 << 20,
                                                         kMaxMessageBytes};
 constexpr std::array<size_t, kLanes> kLaneCapacity = {16 << 20, 128 << 20, 2 * kMaxMessageBytes};
+constexpr size_t kSizeOfReceipts = 1;
 
 size_t lane_of(size_t message_size) {
   for (size_t lane = 0; lane < kLanes; ++lane) {
@@ -30,6 +31,10 @@ FrameHeader header_for(std::string_view payload, size_t message_size, ClusterId 
 void append_frame(Bytes& out, std::string_view payload, size_t message_size, ClusterId cluster) {
   const FrameHeader header = header_for(payload, message_size, cluster);
   out.append(reinterpret_cast<const char*>(&header), sizeof header).append(payload);
+}
+
+bool is_receipt(const FrameHeader& header) {
+  return header.size == 0 && header.message_size == kSizeOfReceipts;
 }
 
 std::string_view take_up_to(std::string_view& input, size_t size) {
@@ -66,7 +71,7 @@ void FrameWriter::withdraw(std::string_view beginning) {
 Bytes FrameWriter::take(size_t most) {
   const size_t frame_bytes = std::min(most, kFrameBytes);
   Bytes out = std::exchange(withdrawals_, {});
-  if (std::exchange(owes_receipt_, false)) append_frame(out, {}, 1, cluster_);
+  if (std::exchange(owes_receipt_, false)) append_frame(out, {}, kSizeOfReceipts, cluster_);
   for (Lane& lane : lanes_) {
     const size_t turn_end = out.size() + frame_bytes;
     while (!lane.messages.empty() && out.size() < turn_end) {
@@ -103,11 +108,11 @@ std::optional<Bytes> FrameReader::read(std::string_view& input) {
       throw Error(ErrorCode::kCorrupt, "a frame failed its checksum");
     }
     header_bytes_read_ = payload_bytes_read_ = 0;
-    if (message.size() == header_.message_size) return std::exchange(message, {});
-    if (header_.size > 0) continue;
-    if (lane_of(header_.message_size) == 0) {
+    if (is_receipt(header_)) {
       has_receipt_ = true;
-    } else {
+    } else if (message.size() == header_.message_size) {
+      return std::exchange(message, {});
+    } else if (header_.size == 0) {
       Bytes().swap(message);
     }
   }
@@ -115,6 +120,8 @@ std::optional<Bytes> FrameReader::read(std::string_view& input) {
 }
 
 void FrameReader::begin_frame() {
+  // It is no part of its lane's message, and may come between two frames of that.
+  if (is_receipt(header_)) return;
   Bytes& message = partial_[lane_of(header_.message_size)];
   if (header_.size > kFrameBytes || message.size() + header_.size > header_.message_size) {
     throw Error(ErrorCode::kCorrupt, "a frame does not fit its message");
