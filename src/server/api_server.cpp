@@ -68,6 +68,7 @@ Task<Bytes> read_body(ApiCall& call) {
                   "the request's body did not arrive within its timeout; send less at a time, or "
                   "give a longer one");
     }
+    call.client.begin_work();
     if (!*read) continue;
     call.client.hold((*read)->size());
     co_return std::move(**read);

@@ -76,7 +76,7 @@ void ClientPool::Client::hold(uint64_t bytes) {
 }
 
 void ClientPool::Client::set_held(uint64_t bytes) {
-  if (held() == 0) held_since_ = pool_.env_.now();
+  if (held() == 0) begin_work();
   pool_.held_ += bytes - held();
   account_->second.bytes += bytes - held();
   memory_.resize(bytes);
@@ -187,12 +187,12 @@ void ClientPool::evict_for(const Client& waiter) {
                !client->connection_.awaited_since()) {
       const Duration allowed =
           kStall + std::chrono::seconds(client->held() / kBytesPerSecondOfWork);
-      if (now - client->held_since_ >= allowed * (greedy ? 1 : kPatienceWithModestUsers))
+      if (client->time_at_work() >= allowed * (greedy ? 1 : kPatienceWithModestUsers))
         holders.push_back(client);
     }
   }
   std::ranges::sort(holders, {}, [&](const Client* client) {
-    return std::pair(client->connection_.awaited_since().value_or(now), client->held_since_);
+    return std::pair(client->connection_.awaited_since().value_or(now), -client->time_at_work());
   });
   for (Client* holder : holders) {
     if (fits(waiter.wanted_ - waiter.held())) break;

@@ -40,6 +40,8 @@ class ClientPool {
     Task<> reserve(uint64_t bytes, Time deadline);
     // Never waits: it is for memory that is in use already, or no longer.
     void hold(uint64_t bytes);
+    // The time for which the node may keep its memory at work, or waiting, starts now.
+    void begin_work() { work_began_ = work_clock(); }
 
     // Ends when the connection must be closed for others' sake.
     Task<> evicted() { return eviction_.wait(); }
@@ -48,6 +50,9 @@ class ClientPool {
     friend class ClientPool;
 
     bool has_stalled(Time now) const;
+    // It stands still while the client takes parts of a response.
+    Time work_clock() const { return pool_.env_.now() - connection_.sending_time(); }
+    Duration time_at_work() const { return work_clock() - work_began_; }
     void set_held(uint64_t bytes);
     void leave();
 
@@ -58,7 +63,7 @@ class ClientPool {
     MemoryBudget::Reservation memory_;
     uint64_t wanted_ = 0;  // In all, while it waits.
     Time first_asked_;     // By the current request.
-    Time held_since_;
+    Time work_began_;
     WaitList granted_;
     Signal eviction_;
   };

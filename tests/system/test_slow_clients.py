@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -65,6 +66,29 @@ def test_uploads_that_stall_give_their_memory_to_others(node):
     wait_until(lambda: node.vital("client_memory_bytes") == MEMORY)
     assert node.table.write(ROWS).records == len(ROWS)
     assert probe(node.cluster, "server.evicted_for_memory") > 0
+
+
+def test_a_slow_upload_gets_its_time_for_work_once_it_has_arrived(start_cluster):
+    cluster = start_cluster(2, node_memory_bytes="1G", request_memory_bytes=64 << 20)
+    token = cluster.connect().users.add("ann")
+    with contextlib.ExitStack() as stack:
+        ann = stack.enter_context(chunkwise.connect(cluster.folder, token=token))
+        node = Node(cluster, ann.create_table("t", {"id": "int"}, "id"), stack)
+        upload = node.post("/v1/tables/t/write", b'[{"id": 1}'.ljust(2 << 20), 8 << 20, token)
+        wait_until(lambda: node.vital("client_memory_bytes") == 8 << 20)
+        node.post("/v1/tables/t/write?timeout=600", b" " * (16 << 20), 60 << 20)
+        wait_until(lambda: probe(cluster, "server.waited_for_memory"))
+        for _ in range(95):  # For longer than a request may work.
+            upload.sendall(b" " * (64 << 10))
+            time.sleep(0.11)
+        cluster.pause(1)  # So that the work takes a while.
+        try:
+            upload.sendall(b"]".ljust(64 << 10))
+            time.sleep(0.5)
+        finally:
+            cluster.resume(1)
+        assert upload.recv(12) == b"HTTP/1.1 200"
+        assert len(node.table) == 1
 
 
 def test_uploads_that_together_are_over_the_budget_all_finish(node):

@@ -218,7 +218,7 @@ Task<> HttpConnection::send_forever() {
     sending_since_ = now();
     const Result<> sent = co_await attempt(
         with_timeout(kSilenceLimit, stream_.write(unsent_.take_front(kStepBytes))));
-    sending_since_.reset();
+    sending_time_ += now() - *std::exchange(sending_since_, std::nullopt);
     if (!sent) {
       send_failure_ =
           Error(ErrorCode::kUnreachable, "the client stopped reading: {}", sent.error().what());

@@ -77,6 +77,8 @@ class HttpConnection {
   // Since when it has been waiting for the client's next request, or next step. None if it is the
   // server's turn.
   std::optional<Time> awaited_since() const;
+  // How long the client has taken over all the steps that have been sent to it.
+  Duration sending_time() const { return sending_time_; }
 
   // The client's side. Throws kTimeout if the server sends nothing for as long as `silence`.
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence, BodyWatcher watch = {});
@@ -95,6 +97,7 @@ class HttpConnection {
   std::optional<Time> reading_since_;
   Rope unsent_;
   std::optional<Time> sending_since_;
+  Duration sending_time_{};
   std::optional<Error> send_failure_;
   WaitList sending_changed_;
   TaskGroup sender_;
