@@ -124,9 +124,9 @@ void AuditFile::thin_out() {
       read_lines(open_lines(path), path, std::bind_front(&AuditShares::date, &shares));
     }
     for (size_t i = 0; i < files.size() && shares.has_excess(); ++i) {
-      rewrite({files[i]}, std::bind_front(&AuditShares::drops, &shares));
+      rewrite({files[i]}, std::bind_front(&AuditShares::what_stays_of, &shares));
       if (i > 0 && file_size(files[i - 1]) + file_size(files[i]) <= file_bytes_)
-        rewrite({files[i - 1], files[i]}, [](std::string_view /*line*/) { return false; });
+        rewrite({files[i - 1], files[i]}, [](std::string_view line) { return std::string(line); });
     }
   }
   is_thinning_due_ = false;
@@ -134,14 +134,14 @@ void AuditFile::thin_out() {
 
 // The last of the files gets the lines of all. A crash leaves each line there at least once.
 void AuditFile::rewrite(const std::vector<posix::Path>& files,
-                        const std::function<bool(std::string_view)>& drops) {
+                        const std::function<std::string(std::string_view)>& what_stays_of) {
   const posix::Path partial = posix::Path(path_).concat(posix::kPartialSuffix);
   const absl::Cleanup tidy = [&] { unlink(partial.c_str()); };
   posix::open(partial, O_WRONLY | O_CREAT);  // For its owner alone.
   std::ofstream kept(partial);
   for (const posix::Path& path : files) {
     read_lines(open_lines(path), path, [&](std::string_view line) {
-      if (!drops(line)) kept << line << '\n';
+      if (const std::string rest = what_stays_of(line); !rest.empty()) kept << rest << '\n';
     });
   }
   if (!kept.flush()) posix::fail("write", partial);

@@ -38,7 +38,7 @@ class AuditFile {
   void rotate();
   void thin_out();
   void rewrite(const std::vector<posix::Path>& files,
-               const std::function<bool(std::string_view)>& drops);
+               const std::function<std::string(std::string_view)>& what_stays_of);
 
   const posix::Path root_;
   const Descriptor open_root_;

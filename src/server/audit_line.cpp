@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <simdjson.h>
 
+#include "server/api/json.h"
+
 namespace chunkwise {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr std::string_view kBeforeTime = R"({"time":")";
 constexpr size_t kTimeBytes = std::string_view("2026-01-31T12:00:00.000000Z").size();
 constexpr std::string_view kBeforeStep = R"(,"step":)";
 constexpr size_t kMostBytesThroughStep = 100;
+constexpr size_t kShortMemberBytes = 300;
 
 AuditLine parse(std::string_view text) {
   const simdjson::padded_string padded(text);
@@ -59,6 +62,25 @@ std::string_view AuditLine::event_of(std::string_view text) {
 
 bool AuditLine::is_arrival(std::string_view text) {
   return text.find(R"(,"status":202)") != text.npos;
+}
+
+std::string AuditLine::shortened(std::string_view text) {
+  const Json event = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!event.contains("of_others")) return "";
+  Json rest;
+  for (const auto& [name, value] : event.items()) {
+    if (name == "of_others" || to_text(value).size() <= kShortMemberBytes) {
+      rest[name] = value;
+    } else if (name == "tables") {
+      for (size_t place = 0; const Json& table : value) {
+        rest[name][std::to_string(++place)] = table;
+      }
+    } else if (value.is_string()) {
+      rest[name] = value.get<std::string>().substr(0, kShortMemberBytes);
+    }
+  }
+  rest["shortened"] = true;
+  return to_text(rest);
 }
 
 bool AuditLine::matches(const Inquiry& inquiry) const {

@@ -18,6 +18,8 @@ struct AuditLine {
   }
   // Whether it only says that a change was asked for.
   static bool is_arrival(std::string_view text);
+  // With all its tables, and only the start of long texts. Empty unless one table is another's.
+  static std::string shortened(std::string_view text);
 
   bool matches(const Inquiry& inquiry) const;
   // "source", "job", "refused", or a change's route.

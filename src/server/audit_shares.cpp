@@ -113,19 +113,23 @@ void AuditShares::date(std::string_view line) {
   }
 }
 
-bool AuditShares::drops(std::string_view line) {
-  if (!has_excess()) return false;
+std::string AuditShares::what_stays_of(std::string_view line) {
+  if (!has_excess()) return std::string(line);
   if (is_outdated(line)) {
     --outdated_lines_;
-    return true;
+    return "";
   }
-  auto& oldest = share_of(line, 0).oldest;
+  Share& share = share_of(line, 0);
+  auto& oldest = share.oldest;
   const auto due = oldest.find(std::string(AuditLine::time_of(line)));
-  if (due == oldest.end()) return false;
-  due->second -= std::min<uint64_t>(due->second, line.size() + 1);
+  if (due == oldest.end()) return std::string(line);
+  const uint64_t owed = std::min<uint64_t>(due->second, line.size() + 1);
+  due->second -= owed;
   if (due->second == 0) oldest.erase(due);
   if (oldest.empty()) --accounts_in_excess_;
-  return true;
+  if (owed > line.size() || line.size() < share.bytes - share.excess) return "";
+  const std::string rest = AuditLine::shortened(line);
+  return rest.size() + owed <= line.size() ? rest : "";
 }
 
 }  // namespace chunkwise

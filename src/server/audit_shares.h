@@ -23,7 +23,8 @@ class AuditShares {
   void count(std::string_view line);
   void fit_into(uint64_t room) { cut(all_, room, 0); }
   void date(std::string_view line);
-  bool drops(std::string_view line);
+  // Empty if it goes. A line on another's table that is longer than its whole share is shortened.
+  std::string what_stays_of(std::string_view line);
   bool has_excess() const { return accounts_in_excess_ > 0 || outdated_lines_ > 0; }
 
  private:

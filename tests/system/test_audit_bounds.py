@@ -92,6 +92,30 @@ def test_a_flood_under_many_names_leaves_the_events_on_others_tables(start_clust
     assert [text for text in kept if text not in record] == []
 
 
+@pytest.mark.parametrize("padding", ["names", "values"])
+def test_an_event_that_is_longer_than_its_share_is_shortened(start_cluster, padding):
+    cluster = start_cluster(1, audit_bytes=256 << 10, node_memory_bytes="1G")
+    db, bob = cluster.connect(), new_user(cluster, "bob")
+    common = [f"common{n}" for n in range(12)]
+    for name in "secret", *common:
+        db.create_table(name, {"id": "int"}, "id")
+        db.users.grant("bob", "read", name)
+    count = chunkwise.Source("def f(t, **more): return len(t)", "f")
+    more = {"other": bob.table("secret"), "text": "\\" * 7900}
+    if padding == "names":
+        more = {f"p{n}".ljust(2000, "é"): bob.table("secret") for n in range(32)}
+    bob.table("common0").run(count, **more)
+    (job,) = {event["id"] for event in db.audit(user="bob", table="secret")}
+    for name in common * 4:
+        bob.table(name).run(count, text="x" * 12_000)
+    cluster.command("down")
+    assert len(record_of(cluster.nodes[0])) <= 256 << 10
+    cluster.up()
+    (event,) = cluster.connect().audit(user="bob", table="secret")
+    assert (event["id"], event["table"], event["shortened"]) == (job, "common0", True)
+    assert "bob" in cluster.command("audit", "--table", "secret").stdout
+
+
 def test_a_full_record_loses_its_oldest_events_whatever_their_order_on_disk(start_cluster):
     cluster = start_cluster(1, audit_bytes=256 << 10, node_memory_bytes="1G")
     new_user(cluster, "ann").create_table("t", {"id": "int"}, "id")
