@@ -74,7 +74,7 @@ class StandIn(http.server.ThreadingHTTPServer):
         self.fault = lambda method, key: None
         self.archived = {}  # The storage classes of the keys that cannot be read.
         self.storage = "STANDARD"  # That of the others.
-        self.ignored = []  # Headers.
+        self.ignored, self.refused = [], []  # Headers.
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
     def handle_error(self, request, client_address):
@@ -141,6 +141,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def act(self, key, body):
         objects = self.server.objects
+        if any(name in self.headers for name in self.server.refused):
+            return error(501, "NotImplemented")
         for name in self.server.ignored:
             del self.headers[name]
         if self.command == "DELETE":

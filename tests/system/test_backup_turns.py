@@ -1,4 +1,4 @@
-"""No backup is lost on an S3 server that ignores the conditions of a put."""
+"""No backup is lost on an S3 server that ignores or refuses the conditions of a put."""
 
 import contextlib
 import itertools
@@ -21,6 +21,21 @@ def careless(s3):  # noqa: F811
 
 def numbers(cluster):
     return [entry["backup"] for entry in listed(cluster, PLACE) if entry["finished"]]
+
+
+@pytest.mark.parametrize("refused", [BOTH, BOTH[:1]], ids=["both", "one"])
+def test_a_server_that_refuses_conditions_keeps_backups(start_cluster, s3, refused):  # noqa: F811
+    s3.refused = refused
+    cluster = start_cluster(1)
+    table = make_table(cluster.connect(), ranges=1)
+    cluster.command("backup", PLACE)
+    first = dict(s3.objects)
+    table.write(rows([1], [20]))
+    cluster.command("backup", PLACE)
+    s3.objects.update(first)  # As if those puts came late.
+    assert numbers(cluster) == [1, 2]
+    cluster.command("backups", "remove", PLACE, 1)
+    check_restore(cluster, PLACE)
 
 
 @pytest.mark.parametrize("ignored", [BOTH, BOTH[1:]], ids=["both", "one"])

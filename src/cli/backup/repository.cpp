@@ -342,8 +342,16 @@ BackupCatalog Repository::swap_catalog(const Change& change) {
       if (!turns_.record(encode_catalog(catalog))) throw taken_over_error();
     }
     const auto version = found ? std::optional(found->version) : std::nullopt;
-    if (store_->put_if(kCatalogFile, encode_catalog(catalog), version, require_permit))
+    const Bytes bytes = encode_catalog(catalog);
+    try {
+      if (store_->put_if(kCatalogFile, bytes, version, require_permit)) return catalog;
+    } catch (const Error& error) {
+      // Turns need no conditions, and a server that lacks them may refuse a put that has one.
+      const bool is_refused = !place_.is_folder() && error.code() == ErrorCode::kInvalidInput;
+      if (!is_refused || !turns_.has_claimed()) throw;
+      store_->put(kCatalogFile, bytes);
       return catalog;
+    }
   }
   throw Error(ErrorCode::kUnavailable, "{} refuses every conditional write", place_.url);
 }
