@@ -209,7 +209,8 @@ const Nodes& Draft::lightest_set(DraftPool& pool, const DraftTable& table,
 }
 
 bool Draft::is_free(const DraftRange& range) const {
-  return !range.busy && range.condition->bytes && range.holders.size() == layout_.copies() &&
+  return !range.busy && !range.queued && range.condition->bytes &&
+         range.holders.size() == layout_.copies() &&
          range.condition->whole.size() == range.holders.size();
 }
 

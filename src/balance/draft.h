@@ -37,6 +37,7 @@ struct DraftRange {
   double weight = 0;   // Its size, plus what it will soon be given, plus `reading`.
   double reading = 0;  // In bytes, how much more it is read than its size would suggest.
   bool busy = false;
+  bool queued = false;     // It has all its copies, and waits for one to be moved.
   bool scattered = false;  // It is much read or part of one large key, and moves only for that.
 };
 

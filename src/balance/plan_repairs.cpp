@@ -170,6 +170,8 @@ class Repairs {
       CW_PROBE("balance.repair");
       if (patient.misplaced) CW_PROBE("balance.domain_added");
       note_set(range.holders);
+    } else if (!short_of_holders && range.condition->whole.size() == range.holders.size()) {
+      range.queued = true;  // That may take hours, in which it must not grow without bound.
     } else {
       range.busy = true;  // It waits its turn, and must not be split meanwhile.
     }

@@ -225,6 +225,24 @@ TEST(Plan, DrainingWaitsForRoomAndThenTheNodeLeaves) {
   EXPECT_THAT(nodes_to_remove(world.layout, world.survey(), voters), ElementsAre(NodeId{1}));
 }
 
+TEST(Plan, ARangeThatWaitsToMoveSplitsUnlessItLacksACopy) {
+  World world(4);
+  world.create(30 * kGiB, 30);
+  const auto splits_on_first = [&] {
+    return std::ranges::count_if(world.plan(), [&](const Action& action) {
+      return action.split && world.layout.range(action.range.id)->holder({1}) != nullptr;
+    });
+  };
+  world.commit(DrainNode{{1}});
+  EXPECT_EQ(world.plan().size(), 30U);
+  EXPECT_GT(splits_on_first(), 0);
+  world.conditions[{1}].health = Health::kLost;
+  EXPECT_EQ(splits_on_first(), 0);
+  world.conditions[{1}].health = Health::kUp;
+  ASSERT_TRUE(world.settle());
+  EXPECT_EQ(world.layout.count_on({1}), 0U);
+}
+
 TEST(Plan, ADrainLeavesTheLogAMajorityWithoutTheNodesInMaintenance) {
   World world(5);
   const std::vector<Address> all{"n1", "n2", "n3", "n4", "n5"};
