@@ -191,8 +191,10 @@ Task<> Overseer::watch_forever() {
     const Time before = env_.now();
     const Epoch epoch = state_.horizon().epoch;
     co_await env_.sleep(settings_.heartbeat_interval / 2);
-    if (member_.is_leader() || state_.horizon().epoch != epoch)
-      working_time_ += std::min(env_.now() - before, 2 * settings_.heartbeat_interval);
+    const Duration slept = env_.now() - before;
+    const bool has_jumped = slept > 2 * settings_.heartbeat_interval;  // Or the node was paused.
+    if (!has_jumped && (member_.is_leader() || state_.horizon().epoch != epoch))
+      working_time_ += slept;
     sample_epoch();
     if (!follow_leadership()) continue;
     census_.follow(state_.layout(), env_.now());

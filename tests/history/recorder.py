@@ -42,7 +42,7 @@ class Options:
     users: int = 0  # Who take turns at jobs. With none, the administrator runs them all.
     timeout: float = 9.0
     recovery_seconds: float = 90.0
-    # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.
+    # The cluster's snapshot_retention, or 0 if it is not known.
     retention_seconds: float = 0.0
 
 

@@ -163,6 +163,24 @@ TEST_F(Replicas, ALeaseKeepsASnapshotUntilItIsReleased) {
   EXPECT_EQ(error.code(), ErrorCode::kSnapshotExpired);
 }
 
+TEST_F(Replicas, AJumpOfTheClocksExpiresNoSnapshot) {
+  start(3);
+  create_table();
+  const Duration retention = settings.cluster.snapshot_retention;
+  for (const std::vector<size_t>& jumping : {std::vector<size_t>{0}, {1}, {2}, {0, 1, 2}}) {
+    const Epoch epoch = write(0, {{1, 1}});
+    simulator.run_for(retention);
+    write(0, {{1, 2}});
+    for (int jump = 0; jump < 15; ++jump) {
+      for (const size_t i : jumping) {
+        machine(i).jump_clock(1h);
+      }
+      simulator.run_for(retention / 16);
+    }
+    expect_everywhere(epoch, {{1, 1}});
+  }
+}
+
 TEST_F(Replicas, ALeaseOutlastsATimeInWhichItCouldNotBeRenewed) {
   start(3);
   create_table();
