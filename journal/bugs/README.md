@@ -676,3 +676,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-710: Objects inside a package's value were changed](wrong-710-own-objects-in-package-values.md)
 - [wrong-711: A query did not find the job's globals](wrong-711-globals-in-a-query.md)
 - [wrong-712: Memoised hashes were copied](wrong-712-memoised-hashes.md)
+- [hang-740: A receipt broke a sound connection on a slow link](hang-740-a-receipt-broke-a-slow-link.md)
+- [hang-741: A slow upload was cut off as soon as it had arrived](hang-741-a-slow-upload-was-cut-off-on-arrival.md)
+- [hang-744: A range could not split while it waited for a drain](hang-744-no-split-while-a-drain-waits.md)
+- [hang-745: A driver's own work is lost with its node](hang-745-a-driver-s-own-work-is-lost-with-its-node.md)
+- [hole-742: An audit event that was longer than its table's share was dropped whole](hole-742-a-long-audit-event-was-dropped-whole.md)
+- [promise-743: No backup could be made on an S3 server that refuses conditional puts](promise-743-no-backup-where-conditions-are-refused.md)
+- [promise-746: Jumps of the clock expired a snapshot early](promise-746-jumps-of-the-clock-expired-a-snapshot-early.md)

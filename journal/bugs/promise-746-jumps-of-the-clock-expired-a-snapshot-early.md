@@ -10,4 +10,4 @@ The history checker's page said that they might, and a model tried it.
 
 **Cost.** Old versions and idle loads stay a second longer for each pause of the leader.
 
-**Test.** `Replicas.AJumpOfTheClocksExpiresNoSnapshot`, which failed before.
+**Test.** `Replicas.AJumpOfTheClocksExpiresNoSnapshot`, which fails without the fix. Its first form was wrong: it let the snapshot age for a whole retention before the jumps.

@@ -169,7 +169,6 @@ TEST_F(Replicas, AJumpOfTheClocksExpiresNoSnapshot) {
   const Duration retention = settings.cluster.snapshot_retention;
   for (const std::vector<size_t>& jumping : {std::vector<size_t>{0}, {1}, {2}, {0, 1, 2}}) {
     const Epoch epoch = write(0, {{1, 1}});
-    simulator.run_for(retention);
     write(0, {{1, 2}});
     for (int jump = 0; jump < 15; ++jump) {
       for (const size_t i : jumping) {
