@@ -67,6 +67,11 @@ def returning_a_pair(head, members=""):
         ("@dataclass(slots=True)\nclass One: a: int\n@dataclass\nclass Pair(One)", ""),
         ("@dataclass\nclass Pair", "b = field(init=False, default='b')"),
         ("@dataclass\nclass Pair", "def __getstate__(self): return {'a': '1', 'b': 'b'}"),
+        (
+            "@dataclass\nclass Pair",
+            "def __post_init__(self): self.rest = (x for x in ())\n"
+            " def __getstate__(self): return {'a': self.a}",
+        ),
         ("@dataclass\nclass Pair", "def __reduce__(self): return Pair, (self.a,)"),
         ("@dataclass\nclass Pair", "b = property(lambda _: 'b', lambda *_: None)"),
         (
@@ -77,6 +82,18 @@ def returning_a_pair(head, members=""):
 )
 def test_fields_come_back_however_their_class_keeps_them(txns, head, members):
     assert repr(txns.run(returning_a_pair(head, members))) == "Pair(a=1, b='b')"
+
+
+def test_a_field_with_its_value_in_the_class_comes_back_in_a_large_result(txns):
+    def job(rows):
+        @dataclasses.dataclass
+        class Tally:
+            total: int
+            flagged: bool = dataclasses.field(init=False, default=True)
+
+        return {n: Tally(n) for n in range(40_000)}
+
+    assert sum(each.flagged for each in txns.run(job).values()) == 40_000
 
 
 @pytest.mark.parametrize("base", ["set", "dict", "list"])

@@ -10,6 +10,8 @@ namespace {
 
 using namespace pybind11::literals;
 
+constexpr int kRecipeProtocol = 4;
+
 bool is_known_to_client(py::handle type) {
   const py::object module = type.attr("__module__");
   // The Python client has never run a Source, which it sends as this module.
@@ -54,11 +56,23 @@ void require_only_attributes(py::handle object) {
                                    is_member ? "Enum" : base->tp_name));
 }
 
+// Its own recipe may leave out what cannot be sent.
+py::dict attributes_to_send(py::handle object) {
+  py::dict sent;
+  const py::object attributes = attributes_with_slots(object);
+  const py::object recipe = object.attr("__reduce_ex__")(kRecipeProtocol);
+  if (!attributes || !PyTuple_Check(recipe.ptr()) || py::len(recipe) < 3) return sent;
+  const py::object state = recipe[py::int_(2)];
+  for (const auto [name, value] : py::dict(attributes)) {
+    if (!PyDict_Check(state.ptr()) || state.contains(name)) sent[name] = value;
+  }
+  return sent;
+}
+
 // A field may also be a property, or have its value in the class.
 py::dict state_of_dataclass(py::handle object) {
   require_only_attributes(object);
-  py::dict state;
-  if (const py::object attributes = attributes_with_slots(object)) state.attr("update")(attributes);
+  py::dict state = attributes_to_send(object);
   state.attr("pop")("__orig_class__", py::none());  // Left by a call of `Generic[int]`.
   for (const py::handle field : library_object("dataclasses.fields")(object)) {
     const py::object name = field.attr("name");
@@ -96,6 +110,13 @@ py::object recipe_of_local_class(py::handle object) {
                                      text_of(type.attr("__name__"))));
   }
   return py::make_tuple(maker, py::make_tuple(type) + items);
+}
+
+bool is_local_with_fields_in_class(py::handle type) {
+  if (!py::hasattr(type, "__dataclass_fields__") || is_known_to_client(type)) return false;
+  const py::list names = type.attr("__dataclass_fields__");
+  return std::any_of(names.begin(), names.end(),
+                     [&](py::handle name) { return py::hasattr(type, name); });
 }
 
 py::object attributes_with_slots(py::handle object) {

@@ -7,6 +7,7 @@
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
 #include "driver/result/identities.h"
+#include "driver/result/local_classes.h"
 #include "driver/result/pickle_opcodes.h"
 
 namespace chunkwise {
@@ -32,6 +33,7 @@ void find_records(const Value& value, std::vector<const Value*>& records) {
 }  // namespace
 
 bool pickles_plainly(py::handle type) {
+  if (is_local_with_fields_in_class(type)) return false;
   if (has_own_recipe(type)) return false;
   const py::handle object = reinterpret_cast<PyObject*>(&PyBaseObject_Type);
   const bool has_own_way = std::ranges::any_of(
