@@ -18,6 +18,9 @@ An independent reviewer (a model) compared 0.4's documents with 0.3's, with each
 | removing a tag ended running jobs | promise-584 |
 | of two shares of a load, either record could win | wrong-570 |
 | presplits at once could keep nodes from starting | a part of hang-10 |
+| later backups kept purged records | hole-695 |
+| `chunkwise run` got no environment | promise-704 |
+| a jump of the monotonic clock aged snapshots | promise-746 |
 | `txns + []` raised | wrong-535 |
 | a model without a sample assumed `float64` | wrong-226 |
 | bugs had left the known issues without a fix | loss-10, loss-14 and file-24 to file-26 are back |
@@ -33,13 +36,16 @@ An independent reviewer (a model) compared 0.4's documents with 0.3's, with each
 | some turns of the event loop are long | hang-6, hang-10 |
 | small tables say `parallel` | promise-6 |
 | more is sequential or refused without an environment | hang-50, hang-newer-sum, promise-50 |
+| a package can seed itself in C unseen | promise-703 |
+| a job that is mostly in its driver loses its work with that node | hang-745 |
 | a record is taken for a header | file-24 |
 | 2,000 nodes stall after a leader's loss | under Speed |
 
 ## The pages disagreed, and the product was right
 
 The wording is mended for: when a new cluster takes changes; the default of `failure_domain`; the list of limits; which jobs keep their id; the size of a body with packages' values; which files have versions;
-which very busy keys are spread; what `parallel` means; which lists come to one node; when `chunkwise.local` has an environment; the client's Pythons; empty text under `--plain`; a save's digest; and a purge during maintenance.
+which very busy keys are spread; what `parallel` means; which lists come to one node; when `chunkwise.local` has an environment; the client's Pythons; empty text under `--plain`; a save's digest; a purge during maintenance; and a NaN's sign.
+The numbers for splitting, credit windows, shares of workers and hot keys are back.
 
 ## They stand, as the price of another promise
 
@@ -52,14 +58,16 @@ which very busy keys are spread; what `parallel` means; which lists come to one 
 | the loader asks more; dates are text | it changed values on a guess |
 | `serving` may be null; `Unavailable` may name any range for a job that has read nothing | the node cannot know more |
 | a batch of unknown outcome may appear later; reads may ask for old snapshots; `trust-disks` gives up writes | no client can tell a lost reply from a lost request, and the others are asked for |
+| a second table's records are no named tuples; packages' values stay what they are in results | CPython's answer is so (by reading) |
+| processes are reset between users, where 0.3 never shared one | one for each user is much slower. The promise of isolation stands, and has its tests (by reading) |
+| later backups keep deleted records until `--full` or a purge | a later backup adds only what has changed |
+| the loader reads `1.085` unasked in a file with commas | it is byte for byte what any program writes for that float |
+| Parquet gives a column of decimals one number of places | its type has one scale. The values return equal |
+| a range without a majority takes writes for 3 s | an acknowledgement never rests on the range's holders (by reading) |
+| the lists of newer Pythons' differences cannot be shown to be whole | that would take proving two interpreters alike. An environment is exact |
 
 ## Not settled
 
-- Stated numbers went from the pages: for splitting and balancing, credit windows, shares of workers, and hot keys.
 - Speed and scale are below the aims. No work on speed was done.
-- Processes are reset between users, where 0.3 never shared one. A second table's records are no longer named tuples. Packages' values stay what they are in results. Later backups keep deleted records until `--full`.
-- `chunkwise run` gets no environment. A package can seed itself in C unseen. The lists of newer Pythons' differences cannot be shown to be whole.
-- Two pages promise different things of a NaN's sign. The loader reads `1.085` unasked in a file with commas. Parquet gives a column of decimals one number of places.
-- A job that is mostly in its driver loses nearly all its work with that node.
-- A range without a majority takes writes for 3 s. Everything needs the one log, and only one disk may be lost at a time.
-- The history checker's page says that a jump of the clock may expire a snapshot early. That was not tried.
+- Everything needs the one log, and only one disk may be lost at a time.
+- Two numbers that went from the pages were not checked, so they are not back: the balancer's 1 MiB, and credit's 0.75 s at 1,000 nodes.

@@ -31,6 +31,7 @@ An audit of release 0.4 listed tests that were changed until they passed, and mo
 | `test_a_partition_out_of_reach_counts_as_stopped_whoever_reads_it` | fair. It lets a new leader start its watch, and checks more nodes |
 | `test_a_dump_keeps_what_is_at_the_ends_of_its_rows`, and floats in the names of folders | their fixes were undone. Both still expect the right outcome, as file-422 and file-455 |
 | tests that damage a manifest also damage its copy | the same fault, now that there are two |
+| loss-441's test waited 60 s, not 15, and hole-372's 60 s, not 8. The hot list's width of 5,000 had gone | all three are back, and pass |
 | `test_streams.py`: two cases stop where they went on | stricter |
 | `test_a_users_large_changes_wait_for_the_log_to_be_trimmed` holds the trim back with a killed node, not a distant flush | as strict, by a second reader (a model). The sizes, the 100 tries, the timeout and all three checks are the same, and both cases fail on 0.4. The old form relied on hang-662 |
 | a commit through another table gets another message | stricter: both tables are checked |
@@ -43,7 +44,7 @@ No other line that was removed from a test since 0.4 made it less strict.
 
 - **`test_requests_that_wait_give_up_their_memory`** fails on 0.4 in all three cases, but the two with a purge only at their count of evictions. A purge waits just 10 s for a job, so the write gets through in the end.
 - **A late split.** With three of them and 50 busy processes on four cores, `test_ten_thousand_chunks…` missed its 120 s in two runs of three. Merges and moves went on, at three moves a second, and only the split was missing.
-  Either the starved writer had not filled the range, or the range waited behind the drain, during which it may not split. That was not told apart, and the test is unchanged.
+  Either the starved writer had not filled the range, or the range waited behind the drain, during which it may not split. The second is now fixed, as hang-744. The test is unchanged, and was not run again under that load.
 - **`test_union_find_of_five_times_the_limit_gets_a_page_file`** failed once on a very busy machine, and passed three runs beside 40 busy processes. Its page file lasts under 6 s, and it looks for it among the mappings of every process on the machine.
   That a slow look missed it is a guess.
 - **Rounds of 33 s under cuts** pass their bound of 2 on the test's seed. Two of 16 runs over eight seeds took 2.9 and 3.9 times their usual time, and three were over the bound before hang-520 was fixed.
