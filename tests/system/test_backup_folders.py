@@ -12,7 +12,8 @@ from local_cluster import wait_until
 from test_backups import check_restore, listed, make_table, rows
 from test_full_disks import small_disk
 
-# Every lock gives LOCK_ERROR. A command stops itself when it first reaches the step STOP_AT.
+# Every lock gives LOCK_ERROR, and a mount without locks has no links either.
+# A command stops itself when it first reaches the step STOP_AT.
 OWN_LOCKS = """
 #include <errno.h>
 #include <fcntl.h>
@@ -20,6 +21,7 @@ OWN_LOCKS = """
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 int flock(int file, int how) { return (errno = LOCK_ERROR) ? -1 : 0; }
 static void reach(const char* step) {
   static int has_stopped;
@@ -28,6 +30,10 @@ static void reach(const char* step) {
 int open(const char* path, int flags, ...) {
   if (flags & (O_TRUNC | O_EXCL) && strstr(path, "catalog.json")) reach("write");
   return openat(AT_FDCWD, path, flags, 0600);
+}
+int link(const char* from, const char* to) {
+  reach("link");
+  return LOCK_ERROR ? (errno = EPERM, -1) : linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
 }
 int rename(const char* from, const char* to) {
   static __thread int has_listed;
@@ -76,6 +82,34 @@ def test_a_command_that_wakes_undoes_no_later_backup(start_cluster, tmp_path, ru
     wake(paused)
     assert len(before) == 2 and listed(cluster, place)[:2] == before
     check_restore(cluster, place, "--backup=2")
+
+
+@pytest.mark.parametrize("step", ["link", "replace"])
+def test_a_command_that_wakes_undoes_no_backup_of_0_4(start_cluster, tmp_path, run, step):
+    """0.4 writes each file by way of its partial file, and removes no drafts."""
+    cluster, place, ahead = start_cluster(1), tmp_path / "backups", tmp_path / "ahead"
+    make_table(cluster.connect(), ranges=1)
+    for _ in range(2):
+        cluster.command("backup", ahead)
+    paused = run("backup", place, "--dir", cluster.folder, stop_at=step)
+    for file in ahead.iterdir():
+        partial = place / f"{file.name}.partial~"
+        partial.write_bytes(file.read_bytes())
+        partial.replace(place / file.name)
+    before = listed(cluster, place)
+    wake(paused)
+    assert len(before) == 2 and listed(cluster, place)[:2] == before
+    check_restore(cluster, place, "--backup=2")
+
+
+def test_a_command_of_0_4_that_wakes_has_no_catalog_left_to_rename(start_cluster, tmp_path):
+    cluster, place = start_cluster(1), tmp_path / "backups"
+    make_table(cluster.connect(), ranges=1)
+    cluster.command("backup", place)
+    partial = place / "catalog.json.partial~"
+    partial.write_bytes((place / "catalog.json").read_bytes())
+    cluster.command("backup", place)
+    assert not partial.exists()
 
 
 @pytest.mark.parametrize(

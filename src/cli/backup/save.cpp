@@ -214,16 +214,20 @@ class Backup {
     for (const auto& [name, description] : described_) {
       SavedTable& table = listing_.tables[name];
       table.description = description;
-      // A purge after the snapshot is for the next backup to heed.
-      Json& purge = table.description["last_purge"];
-      if (!purge.is_number() || purge > cluster.at("snapshot")) purge = 0;
+      // 0.4 copies last_purge unheeded. A purge after the snapshot is for the next backup too.
+      const Json purge = description.value("last_purge", Json(0));
+      const Json purges = cluster.value("purges", Json());
+      if (purge <= cluster.at("snapshot"))
+        table.description.update({{"heeded_purge", purge}, {"purges", purges}});
       if (!before.contains(name)) continue;
       SavedTable& earlier = before.at(name);
       if (!can_build_on(earlier.schema(), table.schema())) continue;
-      // The earlier files may have what was erased.
-      if (purge != 0 && purge != earlier.description["last_purge"]) continue;
+      // The earlier files may have what was erased. Any purge may have been a dropped table's.
+      const bool is_same = earlier.description.at("id") == description.at("id");
+      if (!is_same && purges != earlier.description["purges"]) continue;
+      if (purge != 0 && purge != earlier.description["heeded_purge"]) continue;
       table.layers = std::move(earlier.layers);
-      if (were_saved.contains(name) && earlier.description.at("id") == description.at("id") &&
+      if (were_saved.contains(name) && is_same &&
           description.at("last_change") <= listing_.snapshot) {
         table.records = earlier.records;
         saved_.insert(name);

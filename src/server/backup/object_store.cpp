@@ -32,7 +32,8 @@ class FolderStore final : public ObjectStore {
 
   // A mount may have no locks, or keep them to one machine, so nothing rests on one. Each writer
   // makes a draft, removes all others, and only then compares. So of two, one either sees the
-  // other's file in place, or has taken its draft away.
+  // other's file in place, or has taken its draft away. A writer of 0.4 knows only the partial
+  // file, so the draft takes that name for a last comparison.
   bool put_if(const std::string& name, std::string_view bytes,
               const std::optional<std::string>& version,
               const std::function<void()>& check) override {
@@ -49,14 +50,23 @@ class FolderStore final : public ObjectStore {
     }
     check();
     remove_drafts(name, draft);
-    const std::optional<Object> found = get(name);
-    if (found ? found->version != version : version.has_value()) return false;
-    if (::rename(from.c_str(), to.c_str()) != 0) {
-      if (errno == ENOENT) return false;
-      posix::fail("replace", to);
+    const auto is_unchanged = [&] {
+      const std::optional<Object> found = get(name);
+      return found ? found->version == version : !version;
+    };
+    if (!is_unchanged()) return false;
+    const fs::path partial = folder_ / partial_name(name);
+    // A link replaces nothing that another is about to rename, but not every mount has links.
+    if (link(from.c_str(), partial.c_str()) != 0 && (errno == EEXIST || !try_rename(from, partial)))
+      return false;
+    if (is_unchanged()) {
+      try_rename(partial, to);
+    } else {
+      remove(partial_name(name));
     }
     posix::sync_folder(folder_);
-    return true;
+    // Under the shared name, one writer may have put another's draft in place.
+    return posix::read_file(to) == bytes;
   }
 
   void call_off_puts(const std::string& name) override { remove_drafts(name, ""); }
@@ -79,11 +89,20 @@ class FolderStore final : public ObjectStore {
 
  private:
   static std::string draft_prefix(const std::string& name) { return name + ".draft-"; }
+  static std::string partial_name(std::string name) { return name += posix::kPartialSuffix; }
+
+  // False if the file has been taken away.
+  static bool try_rename(const fs::path& from, const fs::path& to) {
+    if (::rename(from.c_str(), to.c_str()) == 0) return true;
+    if (errno != ENOENT) posix::fail("replace", to);
+    return false;
+  }
 
   void remove_drafts(const std::string& name, const std::string& spared) {
     for (const auto& [draft, file] : list(draft_prefix(name))) {
       if (draft != spared) remove(draft);
     }
+    remove(partial_name(name));  // Last, as a draft may have just moved there.
   }
 
   fs::path folder_;

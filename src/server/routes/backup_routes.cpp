@@ -121,7 +121,9 @@ Task<HttpResponse> begin_backup(ApiCall& call) {
   StoreNode& store = call.context.store;
   const ClusterView& view = store.view();
   const BackupPoint point = co_await choose_backup_point(call);
-  Listing backup(call, {{"snapshot", point.snapshot.value}});
+  const std::string purges =
+      fmt::format("{:016x}-{}", call.context.env.cluster_id(), view.layout().last_purge().value);
+  Listing backup(call, {{"snapshot", point.snapshot.value}, {"purges", purges}});
   const LogReply reply =
       co_await store.log().query(encode(Question(AskLastChanges{})), call.deadline());
   const auto last_changes = decode<AskLastChanges::Answer>(reply.bytes);
