@@ -24,7 +24,10 @@ _MARKER = re.compile(r"_SUCCESS|_(common_)?metadata|\..*\.crc|\.DS_Store|.*_\$fo
 _LOGS = "_delta_log", "_spark_metadata", ".hoodie"
 _OF_JOB = re.compile(r"_temporary|_(started|committed)_\d+|\.(spark|hive)-staging.*")
 _MEMBER = re.compile(r"\[:(\w+):\]|(\\.|[^\\])(?:-(\\.|[^]\\]))?", re.DOTALL)
-_ESCAPE_OR_SET = re.compile(r"\\(.)|\[([!^]?+)(\]?+(?:\[:\w+:\]|\\.|[^]\\])*+)\]|\[", re.DOTALL)
+_ESCAPE_OR_SET = re.compile(
+    r"\\(.)|\[([!^]?+)(\]?+(?:\[(?::\w+:|=.=|\..\.)\]|\\.|[^]\\])*+)\]|\[", re.DOTALL
+)
+_ESCAPE_OR_NAMED_LETTER = re.compile(r"\\(.)|\[=(.)=\]|\[\.(.)\.\]", re.DOTALL)
 _CLASSES: dict[str, Callable[[str], bool]] = {
     "alnum": str.isalnum,
     "alpha": str.isalpha,
@@ -120,6 +123,7 @@ def _identity_of(path: Path) -> Identity:
 
 
 def _is_member(letter: str, members: str) -> bool:
+    members = _ESCAPE_OR_NAMED_LETTER.sub(r"\\\1\2\3", members)
     return any(
         kind in _CLASSES and _CLASSES[kind](letter)
         if kind

@@ -22,8 +22,9 @@ _VERSION = re.compile(
     r"(v|(.*[^a-z])?(ver|version|release)|.*(?-i:Version|Release))=[0-9]+(\.(0|[0-9]*[1-9]))?",
     re.IGNORECASE,
 )
-# By the start of what pandas calls a type.
+# By the start of what pandas calls a type. Dates need no entry, as their names make them text.
 _RECORDED = {
+    None: ("struct",),
     "bool": ("bool",),
     "int": ("int", "uint"),
     "float": ("float",),
@@ -31,16 +32,15 @@ _RECORDED = {
     "timestamp": ("datetime",),
     "bytes": ("bytes",),
     "interval": ("timedelta", "duration"),
-    "str": ("unicode", "str", "large_string", "date"),
+    "str": ("unicode", "str", "large_string"),
 }
-_NUMBER = r"-?((0|[1-9]\d*)(\.\d+)?(e[-+]?\d+)?|nan|inf|infinity)"
 # How writers spell these types. Any text may be of the others.
 _SPELLINGS = {
     "bool": "true|false",
     "int": r"0|-?[1-9]\d*",
-    "float": _NUMBER,
-    "decimal": _NUMBER,
-    "timestamp": r"\d{4}-\d\d-\d\d[ T]\d\d:\d\d.*",
+    "float": r"-?((0|[1-9]\d*)(\.(0|\d*[1-9]))?|[1-9](\.\d+e[-+]?|e[-+])\d+|nan|inf|infinity)",
+    "decimal": r"-?((0|[1-9]\d*)(\.\d+)?(e[-+]\d+)?|nan|infinity)",
+    "timestamp": r"\d{4}-\d\d-\d\d[ T]\d\d:\d\d[\d:.]*(Z|[-+][\d:]+)?",
     "interval": r"-?\d+( days? .*)?",
 }
 
@@ -51,6 +51,7 @@ class Partition(NamedTuple):
     label: str
     text: str | None
     kind: str | None  # The column's type, if the file records it.
+    scale: int | None  # Likewise, a decimal's digits after the point.
 
 
 def partitions_of(file: Path, pandas_metadata: Any, writer: str) -> dict[Path, Partition]:
@@ -61,8 +62,9 @@ def partitions_of(file: Path, pandas_metadata: Any, writer: str) -> dict[Path, P
         if match := re.fullmatch(r"([^=]+)=(.*)", folder.name, re.DOTALL):
             label, text = map(_unescaped, match.groups())
             is_none = text == _HIVE_NONE or (text == "NULL" and _OLD_DUCKDB.fullmatch(writer))
-            kind = _recorded_kind(recorded.get(label, {}))
-            found[folder] = Partition(label, None if is_none else text, kind)
+            column = recorded.get(label, {})
+            kind, scale = _recorded_kind(column), (column.get("metadata") or {}).get("scale")
+            found[folder] = Partition(label, None if is_none else text, kind, scale)
     return found
 
 
@@ -81,18 +83,27 @@ def _recorded_kind(column: Any) -> str | None:
     return next((kind for kind, names in _RECORDED.items() if str(name).startswith(names)), None)
 
 
-def _can_be(kind: str, value: Partition) -> bool:
+def _can_be(kind: str, values: Collection[Partition]) -> bool:
     """Arrow keeps what pandas recorded of a column that has since been replaced."""
-    if kind not in _SPELLINGS or is_missing(value, kind):
+    if kind not in _SPELLINGS:
         return True
-    return bool(re.fullmatch(_SPELLINGS[kind], value.text or "", re.ASCII | re.IGNORECASE))
+    texts = {each.text or "" for each in values if not is_missing(each, kind)}
+    if not all(re.fullmatch(_SPELLINGS[kind], text, re.ASCII | re.IGNORECASE) for text in texts):
+        return False
+    if kind == "decimal":
+        return all(_has_its_scale(each) for each in values if each.text in texts)
+    return kind != "float" or all(_is_kept(text, float(text)) for text in texts)
+
+
+def _has_its_scale(value: Partition) -> bool:
+    return value.scale is None or Decimal(value.text or "").as_tuple().exponent == -value.scale
 
 
 def kinds_of(values: Collection[Partition]) -> set[str | None]:
     """The types that the files record, or else the one under which each value prints as it is
     written. None is for the user to settle."""
     recorded = {each.kind for each in values if each.kind}
-    if possible := {kind for kind in recorded if all(_can_be(kind, each) for each in values)}:
+    if possible := {kind for kind in recorded if _can_be(kind, values)}:
         return {None if kind == "interval" else kind for kind in possible}
     # Where the writer has no known name for None, such a word may be that, or a value.
     texts = {each.text for each in values if each.text is not None}

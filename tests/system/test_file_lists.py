@@ -73,6 +73,8 @@ def test_two_stars_are_any_number_of_folders(listed):
         (r"zip\*.js", r"zip\b.js"),
         (r"z*\\b.js", r"zip\b.js"),
         ("in[[:digit:]]/*.js", "in1/a.js"),
+        ("in1/[[=a=]].js", "in1/a.js"),
+        ("in[[.0.]-[.2.]]/*.js", "in1/a.js"),
     ],
 )
 def test_escapes_and_classes_in_a_pattern(listed, pattern, file):

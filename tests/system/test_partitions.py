@@ -1,7 +1,7 @@
 """The columns in the names of a Parquet data set's folders keep their values and types."""
 
 import itertools
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from decimal import Decimal
 
 import pandas
@@ -83,6 +83,14 @@ def test_without_a_recorded_type_each_value_keeps_its_meaning(db, folders, texts
         ([7, 12], ["007", "012"]),
         ([True, False], [1, 0]),
         ([0.5, 9.5], ["low", "high"]),
+        ([date(2026, 9, 1), date(2026, 10, 1)], [9, 10]),
+        ([date(2026, 9, 1), date(2026, 10, 1)], [True, False]),
+        ([datetime(2026, 1, 1)] * 2, ["2026-01-01 08:00 early", "2026-01-01 16:00 late"]),
+        ([0.5, 0.7], ["1.1", "1.10"]),
+        ([0.5, 0.7], ["1e5", "12E3"]),
+        ([0.5, 0.7], [2**53, 2**53 + 1]),
+        ([Decimal("0.5"), Decimal("0.7")], ["1.1", "1.10"]),
+        ([Decimal("1.50"), Decimal("2.25")], [1, 2]),
     ],
     ids=str,
 )
@@ -91,6 +99,13 @@ def test_a_recorded_type_that_the_names_belie_is_passed_over(db, tmp_path, recor
     stale = rows.set_column(1, "v", [column]).replace_schema_metadata(rows.schema.metadata)
     parquet.write_to_dataset(stale, tmp_path, ["v"])
     assert repr(values(db.load(next(_names), tmp_path, "id"))) == repr(list(enumerate(column)))
+
+
+@pytest.mark.known_issue("file-774")
+def test_text_that_arrow_cast_to_numbers_does_not_load_as_text(db, tmp_path):
+    rows = pyarrow.Table.from_pandas(pandas.DataFrame({"id": [0, 1], "v": ["9", "10"]}))
+    parquet.write_to_dataset(rows.set_column(1, "v", rows["v"].cast("int64")), tmp_path, ["v"])
+    assert values(db.load(next(_names), tmp_path, "id")) == [(0, 9), (1, 10)]
 
 
 def test_a_later_version_replaces_no_earlier_one(db, folders, tmp_path):
