@@ -683,3 +683,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-742: An audit event that was longer than its table's share was dropped whole](hole-742-a-long-audit-event-was-dropped-whole.md)
 - [promise-743: No backup could be made on an S3 server that refuses conditional puts](promise-743-no-backup-where-conditions-are-refused.md)
 - [promise-746: Jumps of the clock expired a snapshot early](promise-746-jumps-of-the-clock-expired-a-snapshot-early.md)
+- [file-771: A stale recorded type changed a partition's values](file-771-more-stale-pandas-types.md)
+- [file-776: A pattern with `[[=a=]]` matched no file from Python](file-776-named-letters-in-patterns.md)
+- [hang-773: A partition stopped as a new topic with no outage](hang-773-stopped-with-no-outage.md)
+- [hang-775: An outage of two minutes stopped every idle, emptied partition](hang-775-idle-partitions-after-an-outage.md)
+- [hole-772: Purged records stayed in later backups in two more ways](hole-772-purges-that-a-backup-missed.md)
+- [loss-770: A command that woke undid backups of 0.4](loss-770-woken-beside-0-4.md)

@@ -1,6 +1,6 @@
 # loss-362: A new topic that has expired as far as the old one
 
-**Open for a topic that is made anew, filled and emptied within two minutes.** It is what is left of loss-216.
+**Open for a topic that is made anew, filled and emptied within two minutes, or that ends at the stream's offset (hang-775).** It is what is left of loss-216.
 
 **Cause.** A log is known by its last record before the stream's offset. A partition that has none was trusted, however long nobody had looked at it.
 
@@ -20,4 +20,4 @@ which `test_an_expiry_that_a_reader_saw_is_remembered` forbids, and would still 
 **Tests.** In `test_stream_doubts.py`: `test_an_emptied_partition_stops_after_a_long_outage`, and `test_a_long_outage_stops_no_partition_that_can_hide_nothing`.
 `test_a_new_topic_that_has_expired_as_far_as_the_old_one_is_noticed` has an outage of a second, and is expected to fail.
 
-**Cost.** After the nodes or the brokers were away for one to two minutes or more, each emptied partition needs a `stream skip`.
+**Cost.** After the nodes or the brokers were away for one to two minutes or more, each emptied partition that has new records needs a `stream skip`.

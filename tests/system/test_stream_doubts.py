@@ -295,34 +295,53 @@ def test_a_new_topic_that_has_expired_as_far_as_the_old_one_is_noticed(stream, b
     assert stream.stop_before(3)
 
 
-CLOCK_TEN_MINUTES_AHEAD = """
+# It is a second ahead for each byte of the file LEAD.
+CLOCK_AHEAD = """
 #include <dlfcn.h>
+#include <sys/stat.h>
 #include <time.h>
 int clock_gettime(clockid_t clock, struct timespec* now) {
   static int (*real)(clockid_t, struct timespec*);
   if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
   const int result = real(clock, now);
-  if (clock == CLOCK_REALTIME) now->tv_sec += 600;
+  struct stat lead;
+  if (clock == CLOCK_REALTIME && stat(LEAD, &lead) == 0) now->tv_sec += lead.st_size;
   return result;
 }
 """
 
 
 @pytest.fixture
-def long_outage(stream, tmp_path, monkeypatch):
+def pass_time(tmp_path, monkeypatch):
+    """Moves the calendar of the nodes that start after its first call."""
+    lead = tmp_path / "lead"
     build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
-    subprocess.run(build, input=CLOCK_TEN_MINUTES_AHEAD, text=True, check=True)
+    subprocess.run([*build, f'-DLEAD="{lead}"'], input=CLOCK_AHEAD, text=True, check=True)
 
+    def advance(seconds):
+        with lead.open("ab") as file:
+            file.write(bytes(seconds))
+        monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
+
+    return advance
+
+
+@pytest.fixture
+def long_outage(stream, pass_time):
     @contextlib.contextmanager
     def outage():
         with nodes_down(stream):
             yield
-            monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
+            pass_time(600)
 
     return outage()
 
 
-@pytest.mark.parametrize("numbers", [(2, 3, 4), (2, 3)], ids=["with more", "empty"])
+@pytest.mark.parametrize(
+    "numbers",
+    [(2, 3, 4), pytest.param((2, 3), marks=pytest.mark.known_issue("loss-362"))],
+    ids=["with more", "empty"],
+)
 def test_an_emptied_partition_stops_after_a_long_outage(stream, broker, long_outage, numbers):
     broker.partitions = [log_of(*records(0, 1), start=2)]
     catch_up(stream, broker)
@@ -344,6 +363,51 @@ def test_a_long_outage_stops_no_partition_that_can_hide_nothing(stream, broker, 
             log.append(*records(3, 4))
         broker.partitions[2].start = 2
     stream.reach(2, 4, 3)
+
+
+def test_a_long_outage_stops_no_idle_partition(stream, broker, long_outage):
+    broker.partitions = [log := log_of(*records(0, 1), start=2)]
+    catch_up(stream, broker)
+    with long_outage:
+        pass
+    wait_until(lambda: "made anew" in str(stream.listed("stopped")) or stream.listed("lag") == [0])
+    assert "made anew" not in str(stream.listed("stopped"))
+    log.append(*records(2))
+    wait_until(lambda: stream.numbers() == [2])
+
+
+def test_a_wait_at_a_bad_first_record_is_no_outage(stream, broker, pass_time):
+    bad = log_of(*records(0, 1), {"n": 2, "unknown": 1}, start=2)
+    broker.partitions = [bad, other := Partition()]
+    stream.add(broker)
+    for _ in range(3):
+        with nodes_down(stream):
+            pass_time(60)
+        assert "is bad" in stream.stop_of(0)
+        other.append(*records(7))  # It commits after what the reader has seen so far.
+        stream.reach(2, other.end)
+    stream.command("change", "--ignore=unknown")
+    wait_until(lambda: stream.numbers() == [2, 7])
+
+
+def test_a_long_check_of_old_rejects_is_no_outage(stream, broker, pass_time):
+    def fetch(offset, room):
+        for delay in delays:
+            pass_time(delay)
+            time.sleep(3)  # Abseil goes by the processor's cycles for up to 2 s.
+        return Partition.fetch(log, offset, room)
+
+    with nodes_down(stream):
+        pass_time(0)
+    broker.partitions = [log_of(*records(0, 1), b"bad", start=2)]
+    catch_up(stream, broker, "--rejects=bad")
+    stream.command("remove")
+    with contextlib.closing(ScriptedBroker()) as slow:
+        slow.partitions = [log := log_of(*records(0, 1), b"bad", *records(3), start=2)]
+        log.fetch, delays = fetch, iter([600])
+        stream.add(slow, "--rejects=bad")
+        wait_until(lambda: stream.numbers() or "made anew" in str(stream.listed("stopped")))
+        assert stream.numbers() == [3]
 
 
 def test_a_dead_broker_holds_up_no_other_partition(stream, broker):

@@ -292,10 +292,13 @@ Task<HttpResponse> add_stream(ApiCall& call) {
       start = {surveyed, survey.bounds.at(partition).end};
       if (has_own_offsets && table.first_write) start = long_ago_at(offset);
       if (has_own_offsets && offset > 0) start.time = 0;
-      start.seen = surveyed;
     }
     co_await require_place(call, stream, survey.shape);
     stream.rejects = co_await find_rejects(call, stream, body.text("rejects", ""));
+    // That may have taken minutes, and the stream answers for its topic only from now on.
+    for (auto& [partition, start] : stream.caught_up) {
+      start.seen = calendar_now();
+    }
     co_return AddStream{stream};
   });
 }

@@ -31,8 +31,8 @@ class BacklogAge {
   void assume(int64_t timestamp);
   // The reader is at `position`, and the partition ended at `end` so long ago.
   void note(int64_t position, int64_t end, Duration ago);
-  // The reader has seen where the log begins, and accounts for the offsets that are gone.
-  void note_expiry() { caught_up_.seen = calendar_now(); }
+  // The reader has found the same log, or accounts for the offsets that are gone from it.
+  void note_sighting() { caught_up_.seen = calendar_now(); }
   // Nothing has been taken yet, so the deletes from before the stream began cannot have been
   // missed.
   void begin_first_reading() { first_reading_ = calendar_now(); }

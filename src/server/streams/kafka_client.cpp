@@ -134,7 +134,7 @@ struct KafkaClient::Impl {
     const int32_t partition = events.back().partition;
     consumer.stop(partition);
     if (events.back().kind != kExpired) return;
-    cursors.at(partition).backlog.note_expiry();
+    cursors.at(partition).backlog.note_sighting();
     tell_news_first(partition, events);
   }
 
@@ -188,7 +188,7 @@ struct KafkaClient::Impl {
     std::optional<RecordFingerprint> unknown = verdict->unknown_record;
     const Cursor& cursor = cursors.at(partition);
     const bool may_be_new =
-        verdict->has_no_past || (verdict->is_emptied && cursor.backlog.was_left_unwatched());
+        verdict->has_no_past || (verdict->is_refilled && cursor.backlog.was_left_unwatched());
     if (may_be_new && cursor.seen < Clock::now() - kUnbrokenWatch) {
       unknown = nothing_before(from);
     }
@@ -282,6 +282,7 @@ struct KafkaClient::Impl {
       }
       if (!claim.anchor) cursor.backlog.begin_first_reading();
       cursor.backlog.assume(verdict->anchor_time);
+      cursor.backlog.note_sighting();
       tell_news_first(partition, events);
       verified.push_back(partition);
     }

@@ -64,11 +64,11 @@ KafkaVerifier::Verdict KafkaVerifier::judge(int32_t partition, const Claim& clai
   }
   if (has_anchor) return {.anchor_time = reading.first_time};
   if (!claim.checks_past) return {};
-  const int64_t log_begin = span.begin == 0 ? 0 : bounds().begin;
-  const auto earlier = last_records({{partition, {log_begin, span.begin}}});
+  const OffsetSpan log = span.begin == 0 ? OffsetSpan{} : bounds();
+  const auto earlier = last_records({{partition, {log.begin, span.begin}}});
   if (!earlier.empty()) return {.unknown_record = earlier.at(partition)};
   return {.has_no_past = claim.anchor && claim.anchor != nothing_before(claim.anchor->offset),
-          .is_emptied = log_begin > 0};
+          .is_refilled = log.begin > 0 && log.end > claim.offsets.begin};
 }
 
 bool KafkaVerifier::has_answered(int32_t partition, int64_t offset) {

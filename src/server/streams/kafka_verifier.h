@@ -36,7 +36,8 @@ class KafkaVerifier {
     // It lacks the anchor and every earlier record, so nothing in it shows which log it is.
     bool has_no_past = false;
     // It begins above 0 and has no earlier record, whether or not the anchor was one.
-    bool is_emptied = false;
+    // And it has grown: one that ends just where it did is far more likely idle than new.
+    bool is_refilled = false;
     int64_t anchor_time = 0;  // Its timestamp, if it was found.
   };
 
