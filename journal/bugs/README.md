@@ -689,3 +689,6 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-775: An outage of two minutes stopped every idle, emptied partition](hang-775-idle-partitions-after-an-outage.md)
 - [hole-772: Purged records stayed in later backups in two more ways](hole-772-purges-that-a-backup-missed.md)
 - [loss-770: A command that woke undid backups of 0.4](loss-770-woken-beside-0-4.md)
+- [promise-781: Each scattered index into a long table took a pass](promise-781-a-pass-for-each-scattered-index.md)
+- [wrong-780: An iterator over a second table missed a change](wrong-780-second-table-changed-under-an-iterator.md)
+- [wrong-782: `json` gave a table to `default`](wrong-782-json-gave-a-table-to-default.md)

@@ -11,4 +11,4 @@ A job with two long slices of a second table timed out. That was first put down 
 
 **Test.** `test_indexes_and_slices_do_not_build_a_long_second_table` in `tests/system/test_second_tables.py`.
 
-**Cost.** None. On a million records the job with the slices went from 16.3 and 17.0 s to 4.6 and 4.2 s.
+**Cost.** Scattered indexes are slower (promise-781). On a million records the job with the slices went from 16.3 and 17.0 s to 4.6 and 4.2 s.

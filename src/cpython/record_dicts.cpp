@@ -80,12 +80,15 @@ py::object as_dict(py::handle object) {
   return is_table_record(object) ? py::dict() | object : py::reinterpret_borrow<py::object>(object);
 }
 
+py::object (*json_replacement)(py::handle) = nullptr;
+
 // The second argument of an encoder's maker converts what the encoder does not know.
 py::list taking_records(const py::args& given) {
   const py::list options = given;
   options[1] = py::cpp_function([otherwise = py::object(given[1])](py::handle value) {
-    if (!is_table_record(value)) return otherwise(value);
-    return checked(guarded([&] { return as_dict(value); }));
+    if (is_table_record(value)) return checked(guarded([&] { return as_dict(value); }));
+    const py::object known = json_replacement != nullptr ? json_replacement(value) : py::object();
+    return known && !known.is(value) ? known : otherwise(value);
   });
   return options;
 }
@@ -246,6 +249,10 @@ void replace_for_pprint(py::object (*replace)(py::handle)) {
     const py::object method = replacing_argument(printer.attr(name), 1, replace);
     printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
   }
+}
+
+void replace_for_json(py::object (*replace)(py::handle)) {
+  json_replacement = replace;
 }
 
 void let_library_take_records() {

@@ -21,6 +21,9 @@ py::object make_record_dict(py::handle fields, const Schema& schema);
 // pprint goes by the true type of each object that it meets. This gives it another to lay out.
 void replace_for_pprint(py::object (*replace)(py::handle));
 
+// What json's encoder does not know is offered to `replace`, and only then to its `default`.
+void replace_for_json(py::object (*replace)(py::handle));
+
 // For json's encoder, pprint, and dict's own methods, as in `dict.get(t, name)`. Call it once.
 void let_library_take_records();
 

@@ -145,14 +145,10 @@ void* ring_if_null(void* memory) {
   return memory;
 }
 
-bool has_grown() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return static_cast<uint64_t>(usage.ru_maxrss) << 10 > limit / kLimitPerLargeVariable;
-}
-
 std::string with_largest(const std::string& what) {
-  const std::string largest = has_grown() ? describe(find_largest(PyEval_GetFrame())) : "";
+  const std::string largest = has_used_memory(1.0 / kLimitPerLargeVariable)
+                                  ? describe(find_largest(PyEval_GetFrame()))
+                                  : "";
   return largest.empty() ? what : fmt::format("{}, and {}", what, largest);
 }
 
@@ -193,6 +189,12 @@ void arm_memory_alarm(uint64_t limit_bytes) {
 
 void check_memory_alarm() {
   if (has_rung) throw out_of_memory(nullptr);
+}
+
+bool has_used_memory(double share) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_maxrss << 10) > share * static_cast<double>(limit);
 }
 
 Error out_of_memory(PyFrameObject* frame) {

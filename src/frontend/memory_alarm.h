@@ -23,6 +23,9 @@ void arm_memory_alarm(uint64_t limit_bytes);
 // Throws if it has rung, in case the job ended before it could be interrupted.
 void check_memory_alarm();
 
+// Whether this process has ever taken more than that share of the limit.
+bool has_used_memory(double share);
+
 // Names the largest variable of `frame` and its callers. It may be null.
 Error out_of_memory(PyFrameObject* frame);
 

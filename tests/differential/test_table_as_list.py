@@ -113,3 +113,35 @@ def job(txns):
 )
 def test_its_text_is_that_of_what_it_stands_for(rows, text):
     harness.check(TEXTS % (rows, text), tables.awkward(60), cuts=[4], thresholds=(0,))
+
+
+JSON = """\
+import io, json
+def plain(value):
+    return getattr(value, "seq", None)
+class Encoder(json.JSONEncoder):
+    def default(self, value):
+        return plain(value)
+def dumped(value):
+    json.dump(value, out := io.StringIO(), default=plain)
+    return out.getvalue()
+def job(txns):
+    # The reference's records are no dicts, so they go through `plain`.
+    return [t["seq"] if isinstance(t, dict) else t for t in json.loads(%s)]
+"""
+
+
+@pytest.mark.parametrize("rows", ["txns", "txns[20:]", "list(txns)", "[t for t in txns]"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "json.dumps(%s, default=plain)",
+        "json.dumps(%s, default=plain, indent=1)",
+        "json.dumps({'a': %s}, default=plain)[5:-1]",
+        "json.dumps(%s, cls=Encoder)",
+        "''.join(Encoder().iterencode(%s))",
+        "dumped(%s)",
+    ],
+)
+def test_json_does_not_give_it_to_default(rows, text):
+    harness.check(JSON % (text % rows), tables.awkward(60), cuts=[4], thresholds=(0,))

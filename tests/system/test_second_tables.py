@@ -54,8 +54,12 @@ def concatenated(txns, accounts, labels):
     return [r.id for r in labels + txns][::7], len([0] + accounts + labels)
 
 
+def as_json(txns, accounts, labels):
+    return json.dumps({"labels": labels}, default=lambda value: None)
+
+
 def as_text(txns, accounts, labels):
-    return json.dumps(labels, default=lambda c: str(c)[:20])
+    return json.dumps(labels, default=lambda c: str(c)[:20]), str(labels)[0]
 
 
 JOINS = abroad, payees_homes, labelled
@@ -93,7 +97,7 @@ def tables(start_cluster, request):
 def test_jobs_get_cpythons_answers_on_lists(tables):
     txns, others = tables
     lists = {name: list(table.scan()) for name, table in others.items()}
-    for function in *JOINS, records_in_the_other_loop, like_a_list, concatenated, as_text:
+    for function in *JOINS, records_in_the_other_loop, like_a_list, concatenated, as_text, as_json:
         job = txns.submit(function, others)
         assert repr(job.result()) == repr(function(list(txns.scan()), **lists)), function
         if function in JOINS:
@@ -120,6 +124,57 @@ def test_indexes_and_slices_do_not_build_a_long_second_table(table, numbers):
         ("parallel", 119_999),
         ("parallel", 180_000),
     ]
+
+
+def sample(rows):
+    del rows[100:]
+
+
+def slice_is_cut(_, big):
+    rows = big[100:25_000]
+    numbers = (t.n for t in rows)
+    sample(rows)
+    return max(numbers), len(big)
+
+
+def copy_is_cut(_, big):
+    rows = list(big)
+    numbers = (t.n for t in rows)
+    sample(rows)
+    return max(numbers), len(big)
+
+
+def slice_and_table_are_cut(_, big):
+    first = slice_is_cut(_, big)
+    for t in big:
+        if t.n == 5:
+            sample(big)
+    return first, t.n
+
+
+@pytest.mark.parametrize("function", [slice_is_cut, copy_is_cut, slice_and_table_are_cut])
+def test_an_open_iterator_sees_a_change(table, numbers, function):
+    big = table({"n": "int"}, "n")
+    big.load({"n": n} for n in range(30_000))
+    assert numbers.submit(function, {"big": big}).result() == function([], list(big.scan()))
+
+
+def scattered(rows):
+    return [rows[i * 7919 % len(rows)].n for i in range(2000)]
+
+
+def scattered_in_second(_, big):
+    return scattered(big)
+
+
+def test_scattered_indexes_do_not_take_a_pass_each(table, numbers):
+    big = table({"n": "int"}, "n")
+    big.load({"n": n} for n in range(170_000))
+    expected = scattered(list(big.scan()))
+    for job in big.submit(scattered), numbers.submit(scattered_in_second, {"big": big}):
+        assert job.result() == expected
+        assert sum(each["rounds"] for each in job.receipt["passes"]) < 600
+        assert sum(each["records"] for each in job.receipt["passes"]) < 12 * 170_000
 
 
 Fee = namedtuple("Fee", "usd")

@@ -9,6 +9,7 @@
 #include "cpython/records.h"
 #include "cpython/scalars.h"
 #include "frontend/hooks/models.h"
+#include "frontend/memory_alarm.h"
 
 namespace chunkwise {
 namespace {
@@ -18,6 +19,10 @@ constexpr int kMostWholePasses = 8;
 // In multiples of the longest built list: a table up to this long is built rather than fenced.
 constexpr Py_ssize_t kShortTable = 8;
 constexpr Py_ssize_t kWindowsInLongestList = 20;
+// Once the job has used this share of its memory, a new window replaces an old one. A second table
+// is there to be looked into, so it gets more.
+constexpr double kMemoryForOwnTable = 0.5;
+constexpr double kMemoryForSecondTable = 0.85;
 
 Py_ssize_t longest() {
   return static_cast<Py_ssize_t>(JobTable::longest_built_list);
@@ -35,13 +40,15 @@ Key key_of(py::handle record, const Schema& schema) {
 struct Between {
   KeyInterval keys;
   std::optional<SecondReader> second;  // None for the job's own table.
+  std::string ban = kStretches;        // Under which a list would have been built instead.
 
   const Schema& schema() const { return second ? *second->schema : current_run().schema; }
 
-  py::object operator()() const {
+  py::object operator()(std::function<void()> check = {}) const {
     std::unique_ptr<RecordStream> stream = second ? second->open() : current_run().open();
     dynamic_cast<KeyedStream&>(*stream).keep_to(keys);
     const py::object records = iterator_over(std::move(stream));
+    NativeType<TableIterator>::of(records.ptr()).check = std::move(check);
     return second ? second->generator(records) : records;
   }
 };
@@ -59,45 +66,75 @@ Between extent_of(py::handle sequence) {
   return *between;
 }
 
-// The items around the one that was last indexed.
+// The items around one that was indexed.
 struct Window {
-  py::object table;  // So that no other gets its address.
   py::object items;
-  Py_ssize_t start = 0;
+  Py_ssize_t reads = 0;
+};
+
+struct Indexed {
+  py::object table;                      // So that no other gets its address.
+  std::map<Py_ssize_t, Window> windows;  // By their first positions.
+  std::vector<Py_ssize_t> spent;         // Those with a read for each item, which repays a pass.
+  Py_ssize_t last_read = 0;
   int passes = 0;
   std::vector<Key> fences;  // Of evenly spaced records, so that a pass reads only between two.
+
+  // Scattered indexes keep their windows while memory lasts, and a sweep leaves none behind.
+  void make_room() {
+    std::erase_if(spent, [&](Py_ssize_t start) {
+      if (start != last_read) windows.erase(start);
+      return start != last_read;
+    });
+    if (std::ssize(windows) >= kWindowsInLongestList &&
+        has_used_memory(is_of_jobs_table(table) ? kMemoryForOwnTable : kMemoryForSecondTable)) {
+      const auto first = windows.begin();
+      const auto last = std::prev(windows.end());
+      windows.erase(last_read - first->first > last->first - last_read ? first : last);
+    }
+  }
 };
 
 // For one run of a job.
-std::map<PyObject*, Window>& windows() {
-  static auto& by_table = *new std::map<PyObject*, Window>;
+std::map<PyObject*, Indexed>& indexed_tables() {
+  static auto& by_table = *new std::map<PyObject*, Indexed>;
   return by_table;
 }
 
-py::object item_at(py::handle sequence, Py_ssize_t position, Py_ssize_t size) {
-  Window& window = windows()[sequence.ptr()];
-  window.table = py::reinterpret_borrow<py::object>(sequence);
+// Null if all the items are better built.
+py::object fetch_window(Indexed& indexed, Py_ssize_t start, Py_ssize_t width, Py_ssize_t size) {
   const py::object gather = Models::get().helper("gather_every");
+  if (++indexed.passes <= kMostWholePasses) {
+    indexed.windows.clear();
+    return gather(indexed.table, start, start + width, 1);
+  }
+  if (size <= kShortTable * longest()) return {};
+  indexed.make_room();
+  Between part = extent_of(indexed.table);
+  std::vector<Key>& fences = indexed.fences;
+  const Py_ssize_t stride = (size / longest() / width + 1) * width;
+  for (const py::handle record :
+       fences.empty() ? gather(indexed.table, 0, size, stride) : py::list()) {
+    fences.push_back(key_of(record, part.schema()));
+  }
+  part.keys.begin = fences[start / stride];
+  if (start / stride + 1 < std::ssize(fences)) part.keys.end = fences[start / stride + 1];
+  return gather(table_between(part), start % stride, start % stride + width, 1);
+}
+
+py::object item_at(py::handle sequence, Py_ssize_t position, Py_ssize_t size) {
+  Indexed& indexed = indexed_tables()[sequence.ptr()];
+  indexed.table = py::reinterpret_borrow<py::object>(sequence);
   const Py_ssize_t width = longest() / kWindowsInLongestList + 1;
   const Py_ssize_t start = position / width * width;
-  if (window.items && window.start == start) return window.items[py::int_(position - start)];
-  if (++window.passes <= kMostWholePasses) {
-    window.items = gather(sequence, start, start + width, 1);
-  } else if (size > kShortTable * longest()) {
-    Between part = extent_of(sequence);
-    const Py_ssize_t stride = (size / longest() / width + 1) * width;
-    for (const py::handle record :
-         window.fences.empty() ? gather(sequence, 0, size, stride) : py::list()) {
-      window.fences.push_back(key_of(record, part.schema()));
-    }
-    part.keys.begin = window.fences[start / stride];
-    if (start / stride + 1 < std::ssize(window.fences))
-      part.keys.end = window.fences[start / stride + 1];
-    window.items = gather(table_between(part), start % stride, start % stride + width, 1);
-  } else {
-    return {};
+  if (!indexed.windows.contains(start)) {
+    py::object items = fetch_window(indexed, start, width, size);
+    if (!items) return {};
+    indexed.windows[start].items = std::move(items);
   }
-  window.start = start;
+  Window& window = indexed.windows[start];
+  indexed.last_read = start;
+  if (++window.reads == width) indexed.spent.push_back(start);
   return window.items[py::int_(position - start)];
 }
 
@@ -117,6 +154,7 @@ py::object stretch_of(py::handle sequence, const py::object& positions) {
     ends.append(positions.attr("stop"));
   const py::list records = Models::get().helper("items_at")(sequence, ends);
   Between part = extent_of(sequence);
+  part.ban = kStretches;
   part.keys.begin = key_of(records[0], part.schema());
   if (records.size() > 1) part.keys.end = key_of(records[1], part.schema());
   return table_between(part, py::int_(py::len(positions)));
@@ -132,7 +170,10 @@ bool is_plain_slice(py::handle slice) {
 }  // namespace
 
 py::object second_table(SecondReader reader) {
-  return table_between({.second = std::move(reader)});
+  const auto ban = reader.generator.attr("__name__").cast<std::string>();
+  py::object table = table_between({.second = std::move(reader), .ban = ban});
+  if (current_run().banned.contains(ban)) Table::as_list(table);
+  return table;
 }
 
 bool is_table_view(py::handle object) {
@@ -143,15 +184,27 @@ bool is_of_jobs_table(py::handle table) {
   return !extent_of(table).second;
 }
 
+py::object iterate_view(py::handle view) {
+  const Between extent = extent_of(view);
+  return extent(check_of_source(view, extent.ban));
+}
+
 py::object copy_as_view(py::handle source) {
   const Table& table = NativeType<Table>::of(source.ptr());
   // A list that has been built may yet be changed.
   if ((table.iterate && table.items) || current_run().banned.contains(kStretches)) return {};
-  return table.iterate ? NativeType<Table>::make(table) : table_between({}, table.length);
+  Between all = extent_of(source);
+  all.ban = kStretches;
+  return table_between(all, table.length);
+}
+
+void forget_positions_in(py::handle table) {
+  const auto found = indexed_tables().find(table.ptr());
+  if (found != indexed_tables().end()) found->second.windows.clear();
 }
 
 void forget_positions() {
-  windows().clear();
+  indexed_tables().clear();
 }
 
 py::object subscript_by_position(py::handle table, py::handle index) {

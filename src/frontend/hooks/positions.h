@@ -23,6 +23,8 @@ py::object second_table(SecondReader reader);
 // Whether it is a stretch or a second table.
 bool is_table_view(py::handle object);
 bool is_of_jobs_table(py::handle table);
+// For one that is not built. The iterator starts the job again if the view may have been changed.
+py::object iterate_view(py::handle view);
 // Stands for a list of the same records as `source`. Null if nothing may.
 py::object copy_as_view(py::handle source);
 
@@ -33,6 +35,8 @@ py::object subscript_by_position(py::handle table, py::handle index);
 // records is then the table between two keys.
 PyObject* hook_stretch(PyObject* module, PyObject* const* arguments, Py_ssize_t count);
 
+// Before it is built.
+void forget_positions_in(py::handle table);
 // At the end of a run.
 void forget_positions();
 

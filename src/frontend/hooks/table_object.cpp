@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/nans.h"
+#include "cpython/record_dicts.h"
 #include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/positions.h"
@@ -49,11 +50,7 @@ PyObject* iterate_table(PyObject* self) {
   return for_python([&]() -> py::object {
     Table& table = NativeType<Table>::of(self);
     if (!table.iterate) return iterator_over(current_run().open());
-    if (table.items) return py::iter(table.items);
-    py::object iterator = table.iterate();
-    if (NativeType<TableIterator>::is(iterator.ptr()))
-      NativeType<TableIterator>::of(iterator.ptr()).check = check_of_source(self, kStretches);
-    return iterator;
+    return table.items ? py::iter(table.items) : iterate_view(self);
   });
 }
 
@@ -342,6 +339,8 @@ std::vector<PyType_Slot> Table::slots() {
   // nothing of which operator it is called for.
   static PyNumberMethods of_lists{.nb_inplace_add = add_to_list_in_place};
   PyList_Type.tp_as_number = &of_lists;
+  replace_for_json(
+      [](py::handle value) { return checked(for_python([&] { return list_if_table(value); })); });
   static std::array methods = {method<copy_table>("__copy__", METH_NOARGS),
                                method<copy_table>("__deepcopy__", METH_O),
                                method<format_table>("__format__", METH_O), PyMethodDef{}};
@@ -364,7 +363,9 @@ std::vector<PyType_Slot> Table::slots() {
 
 py::object Table::as_list(py::handle table) {
   py::object& items = NativeType<Table>::of(table.ptr()).items;
-  if (!items) items = Models::get().helper("to_list")(table);
+  if (items) return items;
+  forget_positions_in(table);
+  items = Models::get().helper("to_list")(table);
   return items;
 }
 
