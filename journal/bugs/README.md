@@ -692,3 +692,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-781: Each scattered index into a long table took a pass](promise-781-a-pass-for-each-scattered-index.md)
 - [wrong-780: An iterator over a second table missed a change](wrong-780-second-table-changed-under-an-iterator.md)
 - [wrong-782: `json` gave a table to `default`](wrong-782-json-gave-a-table-to-default.md)
+- [wrong-785: Under groupby, code that the lowering passes over ran out of turn](wrong-785-endings-that-the-lowering-passes-over.md)
+- [wrong-786: A loop that left groupby kept changes for the rest of the group](wrong-786-changes-for-a-group-that-is-left.md)

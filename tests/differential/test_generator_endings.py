@@ -37,8 +37,9 @@ ENDINGS = {
 TABLE = tables.Table([("seq", "int")], ["seq"], [dict(seq=i) for i in range(120)])
 
 
-def check(generator, body):
-    source = HEAD + "def rows(txns, log):\n" + textwrap.indent("n = 0\n" + generator, "    ")
+def check(generator, body, helpers=""):
+    source = HEAD + helpers
+    source += "def rows(txns, log):\n" + textwrap.indent("n = 0\n" + generator, "    ")
     body = "log = []\n" + body.replace("ROWS", "rows(txns, log)") + "\nreturn log + ['end']"
     source += "\ndef job(txns):\n" + textwrap.indent(body, "    ")
     return harness.check(source, TABLE, cuts=[7])
@@ -109,6 +110,111 @@ def test_groupby_takes_nothing_early_from_what_follows(body):
 def test_an_ending_that_nothing_sees_leaves_groupby_parallel(generator):
     run = check(generator, "out = []\n" + GROUPS % "ROWS" + "out.append(sum(g))\nlog += out")
     assert run.modes <= {"parallel", "partly"}
+
+
+HELPERS = """\
+import dataclasses
+SEEN = []
+def finish(log): log.append(-1)
+def last(n, more=5000): return math.floor(n * 2.5) + more
+def peek(final): return 1000 * len(SEEN) if final else 0
+def outer(): return peek(True)
+@dataclasses.dataclass
+class Box:
+    step: int
+    log: list
+    def size(self): return 1000 * len(SEEN)
+"""
+
+
+def loop_with(statement):
+    return f"for t in txns:\n    {statement}\n    yield t.seq\n"
+
+
+@pytest.mark.parametrize(
+    "generator",
+    [
+        loop_with("if t.seq == 70: return finish(log)"),
+        loop_with("if t.seq == 70: return print('stopped')"),
+        loop_with("if t.seq == 70: return (yield 1000 * len(log))"),
+        loop_with("for i in range(t.seq):\n        if i == 70: return log.append(-1)"),
+        loop_with("try:\n        1 / (t.seq - 70)\n    except Exception: return finish(log)"),
+        *(
+            loop_with(statement) + "yield 1000 * len(log)"
+            for statement in [
+                "assert t.seq >= 0, log",
+                "if t.seq < 0: raise ValueError(len(log))",
+                "if t.seq < 0: return log",
+                "if False: log = []",
+                "n = 1 if True else log",
+                "if t.seq < 0: continue; log",
+            ]
+        ),
+        loop_with("peek(False)") + "yield peek(True)",
+        LOOP + "yield outer()",
+        "box = Box(1, log)\n" + loop_with("n += box.step") + "yield 1000 * len(repr(box))",
+        loop_with("box = Box(1, None)") + "yield box.size()",
+    ],
+)
+@pytest.mark.parametrize(
+    "body",
+    [
+        GROUPS % "ROWS" + "log.append(k)\n    print(k)",
+        "log.append(sorted(ROWS, key=lambda x: -x * len(log))[:2])",
+    ],
+)
+def test_what_the_lowering_passes_over_runs_in_its_turn(generator, body):
+    check(generator, "log = SEEN\n" + body, HELPERS)
+
+
+@pytest.mark.parametrize(
+    "helpers, start",
+    [
+        ("class Last(Noting):\n    def __del__(self): self.log.append(-1)\n", "it = Last(log)\n"),
+        (
+            "def held(log):\n    try: yield\n    finally: log.append(-1)\n",
+            "it = held(log)\nnext(it)\n",
+        ),
+    ],
+)
+def test_a_generator_frees_its_variables_in_its_turn(helpers, start):
+    check(start + LOOP, GROUPS % "ROWS" + "log.append(k)", helpers)
+
+
+@pytest.mark.parametrize(
+    "leave", ["break", "return len(log)", "1 / 0", "raise ValueError(len(log))"]
+)
+@pytest.mark.parametrize(
+    "head",
+    [
+        GROUPS % "ROWS",
+        GROUPS % "(t.seq + seen[t.seq] for t in txns)",
+        GROUPS % "(seen.setdefault(t.seq, t.seq) for t in txns)",
+        "for k, g in groupby(txns, lambda t: log.append(0) or t.seq // 50):\n    ",
+    ],
+)
+def test_nothing_is_changed_for_the_rest_of_a_group_that_is_left(head, leave):
+    loop = textwrap.indent(head + "if k == 1: " + leave, "    ")
+    body = f"seen = collections.defaultdict(int)\ntry:\n{loop}\nexcept ZeroDivisionError: pass\n"
+    check(loop_with("log.append(t.seq)"), body + "log.append(len(seen))")
+
+
+@pytest.mark.parametrize(
+    "generator, source",
+    [
+        (LOOP + "yield last(n)", "ROWS"),
+        (loop_with("log.append(t.seq)"), "ROWS"),
+        (LOOP + "yield math.floor(n * 2.5)", "ROWS"),
+        (loop_with("if t.seq == 70: return n"), "ROWS"),
+        ("xs = []\n" + loop_with("xs.append(t.seq)") + "yield sum(xs)", "ROWS"),
+        ("box = Box(1, None)\n" + loop_with("n += box.step") + "yield box.step", "ROWS"),
+        (LOOP, "chain((t.seq for t in txns), [-1])"),
+        (LOOP, "chain([-1], ROWS, (500,))"),
+    ],
+)
+def test_harmless_helpers_and_sentinels_leave_groupby_parallel(generator, source):
+    body = "out = []\n" + GROUPS % source + "out.append(sum(g))\nlog += out"
+    assert check(generator, body, HELPERS).modes <= {"parallel", "partly"}
 
 
 @pytest.mark.parametrize("closing", CLOSINGS)

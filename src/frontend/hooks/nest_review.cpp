@@ -81,6 +81,7 @@ bool may_take_keys_early(const Nest& nest, const LiveLoop& loop, const Plan& pla
     has_statements |=
         !level.loop->enclosing_scope().is_comprehension() && !Models::get().holds(*level.loop);
   }
+  if (!may_end_out_of_turn(nest, nest.size() - 1, loop)) return false;
   if (!has_statements && only_gathers(nest, loop, plan)) return true;
   const bool least = nest.back().loop->enclosing_scope().word("name") == "least_with_keys";
   return !gathers_mutables(nest, loop, least ? "least_pairs" : "greatest_pairs");
@@ -117,10 +118,12 @@ void review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
     if (stage == nullptr) continue;
     stage->approved = loop != nullptr && loop->must_keep_step != level &&
                       !may_see_group_read_ahead(nest[level], *loop) &&
-                      std::ranges::all_of(std::span(nest).first(level), may_end_early);
+                      may_end_out_of_turn(nest, level, *loop);
     if (!stage->approved) give_up_model(stage->model);
     stage->hides_resumption |=
         !std::ranges::all_of(std::span(nest).first(level), asks_after_each_item);
+    // What it has changed ahead of its turn shows as items that it has taken early would.
+    if (loop->must_finish.contains(level)) stage->reads_iterator = stage->hides_resumption = true;
   }
 }
 

@@ -233,6 +233,8 @@ std::optional<LiveLoop> Lowerer::run() {
     const bool keys_early = level + 2 == nest_.size() && takes_sort_keys_early(nest_);
     if ((nest_[level].out_of_step != nullptr || keys_early) && !may_be_out_of_step(level))
       result_.must_keep_step = level;
+    if (nest_[level].out_of_step != nullptr && changes_outer_object(level))
+      result_.must_finish.insert(level);
   }
   const auto refuse = [](py::handle object) -> uint32_t {
     throw NotPlainData(name_for_people(object));
@@ -390,6 +392,18 @@ bool Lowerer::may_be_out_of_step(size_t last_inner) const {
   }
   return first_printing_level_ > last_inner && !stops_for_code_ &&
          !(entries_ && changes_source(result_, entries_->owner));
+}
+
+// Whether the inner loops change an object that other code can reach.
+bool Lowerer::changes_outer_object(size_t last_inner) const {
+  const std::optional<Place> group = Place::in_frame(nest_[last_inner].frame, "group");
+  const std::optional<Place> label = Place::in_frame(nest_[last_inner].frame, "current");
+  return std::ranges::any_of(changing_variables(result_.lowered), [&](VariableIndex index) {
+    if (index >= origins_.size() || origins_[index].innermost > last_inner) return false;
+    const Place& place = result_.places[index];
+    return place != group && place != label &&
+           (!place.is_slot() || result_.lowered.facts[index].elements_escape);
+  });
 }
 
 bool takes_sort_keys_early(const Nest& nest) {

@@ -21,6 +21,9 @@ namespace chunkwise {
 // The name under which passes that keep only one end of a sort are banned, with their model.
 inline constexpr const char* kSortedHead = "<sorted head>";
 
+// How much of an expression's value the program's variables cover.
+enum class Covered : uint8_t { kWhole, kWhatItRan, kNamedParts };
+
 // A lowered loop, with the live things behind it.
 struct LiveLoop {
   LoweredLoop lowered;
@@ -34,6 +37,11 @@ struct LiveLoop {
   Writes writes;
   // A level of the nest that is out of step, where the loops around it could tell.
   std::optional<size_t> must_keep_step;
+  // The levels that are out of step, where later code could tell if the loops around them are left.
+  std::set<size_t> must_finish;
+  // The expressions and assigned names that the program has, by their level of the nest. Dead code
+  // is not among them, nor is what a stop leaves to the driver.
+  std::map<std::pair<size_t, const Node*>, Covered> covered;
 
   std::map<VariableIndex, StandInSpot> spots;     // Of the collections that a stand-in may replace.
   std::map<VariableIndex, py::object> stand_ins;  // The variables that hold one, or a view of one.

@@ -39,6 +39,21 @@ std::optional<bool> known_identity(const Operand& left, const Operand& right) {
   return is_constant(left) && left.object.is_none();
 }
 
+Covered coverage_of(const Operand& value) {
+  Covered how = Covered::kNamedParts;
+  if (value.form == Form::kRegister || value.form == Form::kConstant ||
+      value.form == Form::kRecord || value.form == Form::kTuple) {
+    how = Covered::kWhole;
+  } else if (value.form == Form::kLive && !PyType_Check(value.object.ptr()) &&
+             !PyModule_Check(value.object.ptr())) {
+    how = Covered::kWhatItRan;
+  }
+  for (const Operand& item : value.items) {
+    how = std::max(how, coverage_of(item));
+  }
+  return how;
+}
+
 bool yields_bool(const Node& node) {
   return node.kind == Syntax::kCompare ||
          (node.kind == Syntax::kUnaryOp && node.word("op") == "Not");
@@ -94,7 +109,19 @@ Operand Lowerer::emit(Op op, const std::vector<Operand>& arguments, std::string 
       out_->value({.op = op, .arguments = regs(arguments), .name = std::move(name)}));
 }
 
+void Lowerer::cover(const Node& node, Covered how) {
+  if (!out_->reachable()) return;
+  Covered& known = result_.covered[{level_, &node}];
+  known = std::max(known, how);
+}
+
 Operand Lowerer::expression(const Node& node) {
+  Operand value = expression_by_kind(node);
+  cover(node, coverage_of(value));
+  return value;
+}
+
+Operand Lowerer::expression_by_kind(const Node& node) {
   const auto optional = [&](const char* field) {
     return node.child(field) != nullptr ? expression(node.at(field)) : Operand::none();
   };

@@ -182,7 +182,10 @@ void Lowerer::raise(std::initializer_list<const Node*> details,
 }
 
 void Lowerer::assign(const Node& target, const Operand& value) {
-  if (target.kind == Syntax::kName) return write_name(target.word("id"), value);
+  if (target.kind == Syntax::kName) {
+    cover(target);
+    return write_name(target.word("id"), value);
+  }
   if (target.kind == Syntax::kStarred) return assign(target.at("value"), value);
   if (target.kind == Syntax::kAttribute) {
     return set_attribute(expression(target.at("value")), target.word("attr"), value, &target);
@@ -242,6 +245,7 @@ void Lowerer::augmented_assignment(const Node& node) {
     return emit(Op::kInPlace, {before, expression(node.at("value"))}, symbol_of(node.word("op")));
   };
   if (target.kind == Syntax::kName) {
+    cover(target);
     return write_name(target.word("id"), combined(read_name(target.word("id"))));
   }
   const Operand object = expression(target.at("value"));

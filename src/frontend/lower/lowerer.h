@@ -92,6 +92,7 @@ class Lowerer {
   void check_assumptions();
   void check_receivers();
   bool may_be_out_of_step(size_t last_inner) const;
+  bool changes_outer_object(size_t last_inner) const;
 
   // lower_entries.cpp
   void lower_entry();
@@ -202,6 +203,8 @@ class Lowerer {
 
   // lower_expressions.cpp
   Operand expression(const Node& node);
+  Operand expression_by_kind(const Node& node);
+  void cover(const Node& node, Covered how = Covered::kWhole);
   Operand condition(const Node& node);
   Operand choose(const Operand& test, const std::function<Operand()>& then,
                  const std::function<Operand()>& otherwise);
