@@ -15,3 +15,5 @@ Five helpers of `json`, `pprint` and `zoneinfo` that are not documented keep pyb
 **Tests.** `test_a_guarded_function_has_its_docstring`. The two after it are expected failures.
 
 **Cost.** None for a call.
+
+**A regression.** A guard showed the real function's `__self__` to the lowering too, so a loop that only mentioned `__import__` in an untaken arm no longer split. `test_an_array_takes_only_an_integer_as_an_index` failed. The lowering now reads the guard's own.

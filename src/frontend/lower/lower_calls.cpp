@@ -164,7 +164,11 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
   }
-  const py::object self = py::getattr(callee, "__self__", py::none());
+  // A guard would show the owner of the function that it looks like.
+  PyObject* const held =
+      PyCFunction_Check(callee.ptr()) ? PyCFunction_GET_SELF(callee.ptr()) : nullptr;
+  const py::object self = held != nullptr ? py::reinterpret_borrow<py::object>(held)
+                                          : py::getattr(callee, "__self__", py::none());
   if (self.is_none()) return call_adapter(callee, std::move(arguments));
   if (is_output(self)) return call_output(self, callee, arguments);
   const Operand receiver = read_object(self, "self");
