@@ -694,3 +694,12 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-782: `json` gave a table to `default`](wrong-782-json-gave-a-table-to-default.md)
 - [wrong-785: Under groupby, code that the lowering passes over ran out of turn](wrong-785-endings-that-the-lowering-passes-over.md)
 - [wrong-786: A loop that left groupby kept changes for the rest of the group](wrong-786-changes-for-a-group-that-is-left.md)
+- [promise-792: A job with pytz was refused once the client had used it](promise-792-lazy-set-taken-for-a-change.md)
+- [promise-793: Jobs with an untouched package were refused at random](promise-793-set-order-taken-for-a-change.md)
+- [promise-794: A query with datetime or inf was refused](promise-794-query-with-datetime-or-inf.md)
+- [promise-795: Large globals were sent on a guess](promise-795-large-unused-globals.md)
+- [promise-796: An empty slice of an Arrow column got the result refused](promise-796-empty-arrow-slice.md)
+- [promise-797: A plain view of a mapped array could not be sent](promise-797-view-of-a-mapped-array.md)
+- [promise-798: The command line cannot print a frame](promise-798-run-cannot-print-a-frame.md)
+- [wrong-790: An enum whose mix-in computes had another text](wrong-790-enum-text.md)
+- [wrong-791: A writer that Python 3.13 rejects was answered](wrong-791-space-as-a-mark-of-csv.md)

@@ -56,3 +56,10 @@ def test_it_is_guarded(run):
 def test_an_import_that_may_not_run_gets_no_environment(run, start):
     finished = run(f"{start}\ndef job(rows): return __import__('numpy').pi")
     assert "only the standard library" in finished.stderr and "unindented" in finished.stderr
+
+
+@pytest.mark.known_issue("promise-798")
+def test_its_frame_is_printed(run):
+    pd = pytest.importorskip("pandas")
+    finished = run("import pandas\ndef job(rows): return pandas.DataFrame({'x': [1, 2]})")
+    assert finished.stdout == f"{pd.DataFrame({'x': [1, 2]})}\n", finished.stderr

@@ -233,3 +233,20 @@ def test_a_docstring_of_the_library_is_the_clients(notebook):
 def test_a_guarded_function_has_its_class(notebook):
     notebook.run("import warnings\ndef job(rows): return type(warnings.simplefilter).__name__")
     notebook.compare()
+
+
+@pytest.mark.skipif(sys.version_info[:3] > (3, 11, 2), reason="such an enum is refused")
+@pytest.mark.parametrize("own", ["pass", "def __str__(self): return 'own'"])
+@pytest.mark.parametrize("method", ["__str__", "__repr__", "__format__"])
+@pytest.mark.bare
+def test_the_text_of_an_enum_whose_mix_in_computes(notebook, method, own):
+    notebook.run(
+        "class Channel:\n def __init__(self, label): self.label = label.title()\n"
+        f" def {method}(self, *_): return self.label"
+    )
+    notebook.run(f"class Kind(Channel, enum.Enum):\n WEB = 'web'\n {own}")
+    notebook.run("def job(rows): return str(Kind.WEB), f'{Kind.WEB}'")
+    notebook.compare()
+    if method == "__repr__":
+        notebook.run("def job(rows): return repr(Kind.WEB)")
+        notebook.compare()

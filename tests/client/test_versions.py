@@ -320,3 +320,14 @@ def test_an_empty_field_between_spaces(notebook, field):
             notebook.compare()
     else:
         notebook.compare()
+
+
+@pytest.mark.parametrize("option", ["escapechar=' '", "quotechar=' '", "**{'escapechar': ' '}"])
+@pytest.mark.bare
+def test_a_skipped_space_as_a_mark_of_csv(notebook, option):
+    notebook.run(
+        "import csv, io\ndef job(rows):\n"
+        f" try: return csv.writer(io.StringIO(), skipinitialspace=True, {option}).writerow('a')\n"
+        " except ValueError: return None"
+    )
+    is_refused_or_right(notebook, "skipinitialspace")

@@ -52,6 +52,7 @@ _OF_PATHS = """with_name|with_stem|with_suffix|with_segments|relative_to|is_rela
 _HINTS = "get_type_hints|__annotations__|fields"
 _REWORKED = "pathlib|ipaddress|NormalDist|array|Random|graphlib|urllib|Fraction"
 _CSV_OPTIONS = "<an odd end of lines>|<dialect=>"
+_CSV_SPACES = "<skipinitialspace=> <maybe a space as a mark>|escapechar|quotechar"
 _PATTERNS = "compile|search|match|fullmatch|findall|finditer|split|sub|subn|expand"
 
 
@@ -229,6 +230,7 @@ CHANGES = [
     Change(12, "that member of a path", f"pathlib {_OF_PATHS}"),
     Change(12, "the flag of b64decode", "<b64decode of 3>|<validate=>", _TYPE),
     Change(12, "csv's quoting with that option", f"writer|DictWriter {_CSV_OPTIONS}"),
+    Change(12, "csv's skipinitialspace with that mark", f"writer|DictWriter {_CSV_SPACES}"),
     Change(13, "array.clear", "array clear", _ATTRIBUTE),
     Change(13, "the name of re.error", f"re <name of a class> {_PATTERNS}", _TYPE),
     Change(12, "the directives of strptime", "<%Od> strptime", _VALUE),

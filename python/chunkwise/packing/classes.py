@@ -287,6 +287,12 @@ def members_to_fill(kind: type) -> list[Any]:
     return [m for m in members if _is_made_by_mix_in(m) and not _arguments_of(m._value_)]
 
 
+def methods_over_mix_in(kind: type) -> list[str]:
+    """Those that Python copies from the base enum, unless the mix-in's `__init__` is held back."""
+    names = ("__format__", "__reduce_ex__", "__repr__", "__str__") if members_to_fill(kind) else ()
+    return [name for name in names if vars(kind).get(name) is getattr(kind.__bases__[-1], name)]
+
+
 def _inherits(kind: type, field: Any) -> bool:
     return any(hasattr(base, field.name) for base in kind.__bases__)
 

@@ -25,10 +25,13 @@ _BOOKKEEPING = frozenset(
 _FINDS_GLOBALS = frozenset(["globals", "eval", "exec"])
 # These take an expression as text, and look its names up in their caller's frame.
 _EVALUATES_TEXT = frozenset("bmat dmatrices dmatrix eval evaluate model_matrix".split())
-_QUERIES = frozenset(["eval", "query"])  # Of a frame. They look up only what follows an "@".
+_QUERIES = frozenset(["eval", "query"])  # Of a frame. They look up what follows an "@",
+_KNOWN_TO_QUERIES = frozenset("Inf Timestamp datetime inf list tuple".split())  # and these.
+_MOST_GUESSED_BYTES = 16 << 20
 _HAS_FORMULAS = frozenset(["formulaic", "patsy"])
 _LISTS_MEMBERS = frozenset(["vars", "dir", "__dict__", "getmembers"])
 _FINDS_MODULES = frozenset(["__import__", "import_module"])
+_FIELD_WITH_ATTRIBUTE = re.compile(r"\{[^{}:]*\.")
 _SHOW_BASES = frozenset(
     "__array_interface__ as_strided base byte_bounds ctypes may_share_memory strides".split()
 )
@@ -95,6 +98,8 @@ def could_see_bases(packer: Packer, job: Any) -> bool:
             records = {name for table in tables for name in _records_in(snippet.tree, table)}
             found = (n for n in nodes_in(snippet.tree) if isinstance(n, ast.Attribute))
             words |= {n.attr for n in found if getattr(n.value, "id", "") not in {"self", *records}}
+    if "format" in words and not any(map(_FIELD_WITH_ATTRIBUTE.search, _strings(packer))):
+        words.remove("format")
     if words & {"__getattribute__", "attrgetter", "eval", "exec", "format", "getattr"}:
         words |= words_in_strings(packer)
     return not words.isdisjoint(_SHOW_BASES)
@@ -144,8 +149,25 @@ def _names_for_packages(packer: Packer) -> set[str] | None:
     has_query = any(each.words & _QUERIES for each, _, _ in packer.sent) or _QUERIES & {*texts}
     if not has_query or "pandas" not in required:
         return None
-    names = set(re.findall(r"@\s*(\w*)", "\0".join(texts)))
-    return words_in_strings(packer) if "" in names else names
+    names = _marked_names(packer)
+    words = words_in_strings(packer)
+    return words if "" in names else names | words & _KNOWN_TO_QUERIES
+
+
+def _marked_names(packer: Packer) -> set[str]:
+    return set(re.findall(r"@\s*(\w*)", "\0".join(_strings(packer))))
+
+
+def _is_costly_guess(packer: Packer, name: str, value: Any) -> bool:
+    """Whether it is large, and the text that names it may mean a column or a local."""
+    is_array = issubclass(type(value), getattr(sys.modules.get("numpy"), "ndarray", ()))
+    if (value.nbytes if is_array else sys.getsizeof(value, 0)) <= _MOST_GUESSED_BYTES:
+        return False
+    for node in _nodes(packer):
+        match node:
+            case ast.Name(local, ast.Store()) | ast.arg(local) if local == name:
+                return True
+    return name not in _marked_names(packer)
 
 
 def _callers(packer: Packer) -> dict[str, dict[str, Any]]:
@@ -197,9 +219,11 @@ def send_named(packer: Packer) -> None:
     if wanted := _names_for_packages(packer):
         for home, names in _callers(packer).items():
             for name in sorted(wanted & names.keys() - _BOOKKEEPING):
-                if Global(home, name) not in packer.bound:
-                    if packer.can_send(names[name], adds_packages=False):
-                        _bind(packer, home, names, name)
+                value = names[name]
+                if Global(home, name) in packer.bound or _is_costly_guess(packer, name, value):
+                    continue
+                if packer.can_send(value, adds_packages=False):
+                    _bind(packer, home, names, name)
     if modules := _searched_modules(packer):
         words = _Words(packer, in_code=True)
         walks = any(snippet.words & _LISTS_MEMBERS for snippet, _, _ in packer.sent)

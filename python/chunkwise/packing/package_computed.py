@@ -1,15 +1,17 @@
 """Finds changes to the data that a package computes as it is imported, or that holds objects.
 
-Its source does not tell how that starts, so a fresh interpreter does, on this machine. What two
-such disagree on, or what the package changes by itself, is no setting.
+Its source does not tell how that starts, so a fresh interpreter does, on this machine. What
+several such disagree on, or what the package changes by itself, is no setting.
 """
 
 import functools
 import inspect
+import itertools
 import pickle
 import re
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from types import ModuleType
 
@@ -24,7 +26,7 @@ _KNOWN = frozenset("lightgbm networkx numpy pandas pyarrow scipy sklearn xgboost
 _CHANGES_BY_TEXT = re.compile(r"setattr|globals\(\)|__dict__|vars\(")
 
 
-@functools.lru_cache(maxsize=16)
+@functools.lru_cache(maxsize=32)
 def _fresh(modules: tuple[str, ...], _attempt: int) -> dict[str, dict[tuple[str, str], Leaves]]:
     command = [sys.executable, "-I", "-c", inspect.getsource(package_leaves)]
     question = pickle.dumps((list(map(str, sys.path)), sys.argv, modules))
@@ -39,6 +41,23 @@ def _is_setting(module: ModuleType, path: tuple[str, ...]) -> bool:
             return False
     is_item = path[-1] != names[-1]
     return all(is_left_alone(module, name, is_item and name == names[-1]) for name in names)
+
+
+def _is_changed(
+    modules: dict[str, ModuleType], home: str, place: tuple[str, str], now: Leaves
+) -> bool:
+    starts = (_fresh((*modules,), n).get(home, {}).get(place, {}) for n in itertools.count())
+    start = next(starts)
+    changed = {
+        (path, leaf)
+        for path, leaf in start.items() & next(starts).items()
+        if now.get(path, leaf) != leaf and _is_setting(modules[home], (place[1], *path))
+    }
+    # What is made from a set has its order, on which half of all interpreters may agree by chance.
+    is_reordered = changed and Counter("".join(now.values())) == Counter("".join(start.values()))
+    for _ in range(22 if is_reordered else 2):
+        changed = changed and changed & next(starts).items()
+    return bool(changed)
 
 
 def changed_data(reached: set[str]) -> Iterator[tuple[str, str, str]]:
@@ -56,8 +75,5 @@ def changed_data(reached: set[str]) -> Iterator[tuple[str, str, str]]:
         for place, start in _fresh((*modules,), 0).get(home, {}).items():
             if now.get(place, start) == start or place in starts_in(module):
                 continue
-            again = _fresh((*modules,), 1).get(home, {}).get(place, {})
-            steady = start.items() & again.items()
-            changed = (path for path, leaf in steady if now[place].get(path, leaf) != leaf)
-            if any(_is_setting(module, (place[1], *path)) for path in changed):
+            if _is_changed(modules, home, place, now[place]):
                 yield home, *place

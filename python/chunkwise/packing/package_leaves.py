@@ -41,6 +41,8 @@ def _parts(value: Any, package: str) -> Iterator[tuple[str, Any]]:
     for base in dict, frozenset, list, set, tuple:
         if issubclass(kind, base):
             size = base.__len__(value)
+            if not size and kind.__len__ is not base.__len__:
+                continue  # It may fill itself when it is first used.
             items = list(base.__iter__(value)) if size <= _MOST_ITEMS else []
             keys: Any = range(size) if base in (list, tuple) else list(map(_label, items))
             yield "[]", repr((size, sorted(keys) if type(keys) is list else None))

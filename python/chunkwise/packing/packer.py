@@ -346,6 +346,9 @@ class Packer:
             self.call(f"{SUPPORT}.assign", kind, "_member_type_", type(constant._value_), user=name)
             fill = "(lambda member, state: member._value_.__dict__.update(state))"
             self.call(fill, constant, dict(vars(constant._value_)), user=name)
+        for member in classes.methods_over_mix_in(kind):
+            take = f"(lambda kind, name: {SUPPORT}.assign(kind, name, kind.__bases__[-1].{member}))"
+            self.call(take, kind, member, user=name)
         if issubclass(kind, enum.Enum) and (aliases := aliases_of(kind)):
             self.call(f"{SUPPORT}.add_aliases", kind, aliases, user=name)
 

@@ -345,6 +345,9 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
             "\r\n",
         ):
             yield "<an odd end of lines>"
+        if node.arg in ("escapechar", "quotechar", None):
+            is_plain = isinstance(node.value, ast.Constant) and node.value.value != " "
+            yield from ["<maybe a space as a mark>"] * (not is_plain)
         if node.arg == "quoting" and _name(node.value) not in _QUOTING_OF_TEXT:
             yield "<quoting by type>"
         is_bool = isinstance(getattr(node.value, "value", None), bool)

@@ -133,11 +133,13 @@ def _made_view(
 ) -> Any:
     _expect(isinstance(base, numpy.ndarray) and isinstance(dtype, numpy.dtype))
     _expect(can_view(base, dtype, shape, offset, strides))
-    was_writable = base.flags.writeable
-    base.setflags(write=was_writable or writable)
+    if must_unlock := writable and not base.flags.writeable:
+        base.setflags(write=True)
     made = numpy.ndarray(shape, dtype, base, offset, strides)
-    made.setflags(write=writable)
-    base.setflags(write=was_writable)
+    if not writable:
+        made.setflags(write=False)
+    if must_unlock:
+        base.setflags(write=False)
     return made
 
 

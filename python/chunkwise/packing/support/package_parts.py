@@ -418,8 +418,10 @@ def _of_arrow(pyarrow: Any, value: Any) -> Any:
 def _borrowed_by(pyarrow: Any, column: Any, arrays: SentArrays) -> Iterator[tuple[int, Any]]:
     """Its chunks that use the memory of a returned array, which may yet be changed."""
     for number, chunk in enumerate(column.chunks):
+        if not len(chunk):
+            continue
         buffers, kind = chunk.buffers(), getattr(chunk.type, "index_type", chunk.type)
-        if pyarrow.types.is_primitive(kind) and str(kind) not in ("bool", "null") and len(chunk):
+        if pyarrow.types.is_primitive(kind) and str(kind) not in ("bool", "null"):
             width = kind.bit_width // 8
             items = buffers.pop().slice(chunk.offset * width, len(chunk) * width)
             if (array := arrays.note_buffer(items, can_borrow=True)) is not None:
