@@ -18,3 +18,7 @@ since a summary counts by its bytes. A single list's summary now has no cap.
 
 **A sweep of `random_iterators.py` had once hung, unexplained.** Three of the 2,000 seeds from 9,130,000 crash plain CPython 3.11, as in `reversed(d)` while keys come and go. `multiprocessing.Pool` waits for ever for a process that has died,
 which is the likely cause. Sweeps now stop with an error if one dies, and that generator passes over jobs in which the table of a reversed dict shrinks.
+
+## The sweep after release 0.4
+
+About 103,000 new seeds of `random_mixes.py` ran on builds between 0.4 and 892b6845. The last 78,000 showed nothing. Seeds 124,000 to 147,999 ran on 892b6845 itself.
