@@ -703,3 +703,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-798: The command line cannot print a frame](promise-798-run-cannot-print-a-frame.md)
 - [wrong-790: An enum whose mix-in computes had another text](wrong-790-enum-text.md)
 - [wrong-791: A writer that Python 3.13 rejects was answered](wrong-791-space-as-a-mark-of-csv.md)
+- [hang-813: Later purges kept a purge from ending while loads overlapped](hang-813-later-purges-and-loads.md)
+- [hole-812: A repeat that a purge overtook inside a node stayed on all disks](hole-812-a-repeat-overtaken-by-a-purge.md)
+- [promise-810: A stranger's tag took the place of a lease](promise-810-a-strangers-tag.md)
+- [promise-811: An append at a young tag was refused, where one at an old tag was made](promise-811-an-append-at-a-young-tag.md)
+- [promise-814: A cancelled save was run again by its client, and made](promise-814-a-cancelled-save-was-retried.md)

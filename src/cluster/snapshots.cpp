@@ -4,6 +4,22 @@
 #include "cluster/state.h"
 
 namespace chunkwise {
+namespace {
+
+// One that the user may still read at the snapshot, though no tag keeps it there.
+TableId find_untagged_table(const ClusterView& view, const Snapshot& snapshot) {
+  const Layout& layout = view.layout();
+  for (const TableId id : layout.tables() | std::views::keys) {
+    if (snapshot.epoch >= view.oldest_snapshot(id) &&
+        layout.users().allows(snapshot.user, id, Right::kRead) &&
+        !layout.is_tagged(snapshot.epoch, id)) {
+      return id;
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 Snapshots::Snapshots(Env& env, LogClient& log, LogMember& member, ClusterClient& client,
                      const ClusterView& view, const ClusterSettings& settings)
@@ -56,6 +72,16 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string user, std::
       co_await client_.refresh(deadline);
       if (!is_tagged()) snapshot.pin = co_await lease(snapshot, id(), deadline);
     }
+  }
+  // The tag may be that of someone who reads fewer tables.
+  while (is_tagged()) {
+    const TableId other = find_untagged_table(view_, snapshot);
+    if (!other) break;
+    Result<> kept = co_await attempt(add_lease(snapshot, other, deadline));
+    if (kept) break;
+    if (kept.error().code() != ErrorCode::kSnapshotExpired) kept.take();
+    co_await client_.refresh(deadline);
+    if (find_untagged_table(view_, snapshot) == other) break;
   }
   co_await require_second_log(epoch, deadline);
   snapshot.for_client = co_await stamp_for_client(epoch, deadline);

@@ -104,9 +104,9 @@ struct AskStreams {
   void serialize(Archive& /*archive*/) {}
 };
 
-// The tables whose purges wait for an open load or a draft.
+// The tables whose purges wait for an open load or a draft. Those through the epoch do not.
 struct AskUnpurgedLoads {
-  using Answer = std::set<TableId>;
+  using Answer = std::map<TableId, Epoch>;
   template <class Archive>
   void serialize(Archive& /*archive*/) {}
 };
@@ -143,7 +143,7 @@ class ClusterState final : public StateMachine {
   // Whether the trim epoch has yet to pass a purge.
   bool is_purging() const;
   // The tables of which it may have records that a purge is to remove.
-  std::set<TableId> purges_held_up_by(const Load& load) const;
+  AskUnpurgedLoads::Answer purges_held_up_by(const Load& load) const;
   // For a draft's table: the one that has got its name, and has been purged since. Or null.
   const TableInfo* purged_namesake(const TableInfo& table) const;
   // Whether AdvanceRetention with this floor would free anything.

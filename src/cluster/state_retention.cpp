@@ -3,6 +3,14 @@
 #include "cluster/state.h"
 
 namespace chunkwise {
+namespace {
+
+void hold_up_from(Epoch first, TableId table, AskUnpurgedLoads::Answer& tables) {
+  Epoch& through = tables.try_emplace(table, kLastEpoch).first->second;
+  through = std::min(through, first ? first.previous() : first);
+}
+
+}  // namespace
 
 std::pair<Epoch, LeasedTables> ClusterState::plan_retention(Epoch floor) const {
   const Users& users = layout_.users();
@@ -104,24 +112,22 @@ bool ClusterState::is_purging() const {
   return layout_.last_purge() > horizon().trim;
 }
 
-std::set<TableId> ClusterState::purges_held_up_by(const Load& load) const {
+AskUnpurgedLoads::Answer ClusterState::purges_held_up_by(const Load& load) const {
   const TableInfo* table = load.closed ? nullptr : layout_.table(load.table);
   if (table == nullptr) return {};
-  std::set<TableId> tables;
-  const auto is_older = [&](const CommittedChunk& part) {
-    return part.epoch <= table->last_purge.epoch;
-  };
-  if (table->last_purge.epoch &&
-      std::ranges::any_of(load.pages | std::views::values | std::views::join, is_older)) {
-    tables.insert(table->id);
+  AskUnpurgedLoads::Answer tables;
+  for (const CommittedChunk& part : load.pages | std::views::values | std::views::join) {
+    if (!table->last_purge.epoch) break;
+    if (part.epoch <= table->last_purge.epoch) hold_up_from(part.epoch, table->id, tables);
   }
-  if (const TableInfo* namesake = purged_namesake(*table)) tables.insert(namesake->id);
+  if (const TableInfo* namesake = purged_namesake(*table))
+    hold_up_from(table->created, namesake->id, tables);
   const auto& [snapshot, sources] = load.origin;
   for (const TableId id : sources) {
     const TableInfo* source = layout_.table(id);
     if (source != nullptr && snapshot < source->last_purge.snapshot &&
         !layout_.is_tagged(snapshot, id)) {
-      tables.insert(id);
+      hold_up_from(snapshot.next(), id, tables);
     }
   }
   return tables;
@@ -135,10 +141,13 @@ const TableInfo* ClusterState::purged_namesake(const TableInfo& table) const {
 AskUnpurgedLoads::Answer ClusterState::answer(const AskUnpurgedLoads& /*ask*/) const {
   AskUnpurgedLoads::Answer tables;
   for (const auto& [id, load] : writes_.loads.all()) {
-    tables.merge(purges_held_up_by(load));
+    for (const auto& [table, through] : purges_held_up_by(load)) {
+      hold_up_from(through.next(), table, tables);
+    }
   }
   for (const auto& [id, table] : layout_.tables()) {
-    if (const TableInfo* namesake = purged_namesake(table)) tables.insert(namesake->id);
+    if (const TableInfo* namesake = purged_namesake(table))
+      hold_up_from(table.created, namesake->id, tables);
   }
   return tables;
 }

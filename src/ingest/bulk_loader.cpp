@@ -59,21 +59,13 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
     }
     room.take();
     if (!admitted) admitted = co_await intake_.admit(bytes, deadline);
-    // A page whose load has ended would put erased records back on the disks.
-    if (const TableInfo* now = view_.layout().table(table.id);
-        now != nullptr && now->last_purge.epoch) {
-      const LogReply reply =
-          co_await log_.query(encode(Question(AskLoadProgress{load, table.id})), deadline);
-      const auto progress = decode<AskLoadProgress::Answer>(reply.bytes);
-      if (progress.closed) throw closed_load_error(progress.committed);
-    }
     StagePage command{.load = load,
                       .table = table.id,
                       .page = page,
                       .user = user,
                       .origin = origin,
                       .may_delete = kind == WriteKind::kDelete};
-    for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
+    for (StoredChunk& part : co_await store_page(load, table, sorted, deadline)) {
       command.parts.push_back(std::move(part.info));
       command.witnesses.push_back(std::move(part.witnesses));
     }
@@ -141,18 +133,33 @@ std::vector<BulkLoader::Cut> BulkLoader::cut_at_ranges(const TableInfo& table,
   return cuts;
 }
 
-Task<std::vector<StoredChunk>> BulkLoader::store_page(TableInfo table, std::vector<Page> batches,
-                                                      Time deadline) {
+// A page whose load has ended would put erased records back on the disks.
+Task<> BulkLoader::require_open(LoadId load, TableId table, Time deadline) {
+  const LogReply reply =
+      co_await log_.query(encode(Question(AskLoadProgress{load, table})), deadline);
+  const auto progress = decode<AskLoadProgress::Answer>(reply.bytes);
+  if (progress.closed) throw closed_load_error(progress.committed);
+}
+
+Task<std::vector<StoredChunk>> BulkLoader::store_page(LoadId load, TableInfo table,
+                                                      std::vector<Page> batches, Time deadline) {
+  const Intake::Clearance cleared = intake_.clearance();
+  if (const TableInfo* now = view_.layout().table(table.id);
+      now != nullptr && now->last_purge.epoch) {
+    co_await require_open(load, table.id, deadline);
+  }
   Semaphore slots(kPartsInFlight);
   std::vector<Task<StoredChunk>> parts;
   for (Cut& cut : cut_at_ranges(table, batches)) {
-    parts.push_back(store_part(table, cut.page, *cut.range, std::move(cut.keys), slots, deadline));
+    parts.push_back(store_part(load, cleared, table, cut.page, *cut.range, std::move(cut.keys),
+                               slots, deadline));
   }
   co_return co_await when_all(std::move(parts));
 }
 
-Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range, KeyInterval keys,
-                                         Semaphore& slots, Time deadline) {
+Task<StoredChunk> BulkLoader::store_part(LoadId load, Intake::Clearance cleared, TableInfo table,
+                                         Page page, Range range, KeyInterval keys, Semaphore& slots,
+                                         Time deadline) {
   const Semaphore::Permit slot = co_await slots.acquire();
   co_await view_.require_available(table.id, range.keys, deadline);
   const SegmentOptions options{.block_records = settings_.block_records};
@@ -169,7 +176,8 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
       },
       Haste::kJob);
   part.info.id = ChunkId{env_.random().nonzero()};
-  part.info.expiry = intake_.expiry();
+  part.info.expiry = intake_.expiry(cleared);
+  if (intake_.is_purged_since(cleared, table.id)) co_await require_open(load, table.id, deadline);
 
   // A spare node's copy would only have to be fetched again, so spares are only for a range
   // that lacks a sound holder, a domain or a machine.

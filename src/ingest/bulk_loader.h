@@ -55,10 +55,11 @@ class BulkLoader {
   // Waits until the keys have a replica. Throws kUnavailable.
   Task<> require_replicas(TableId table, KeySet keys, Time deadline);
   // A page is one batch, or those of a large record. Its parts are in their order.
-  Task<std::vector<StoredChunk>> store_page(TableInfo table, std::vector<Page> batches,
+  Task<> require_open(LoadId load, TableId table, Time deadline);
+  Task<std::vector<StoredChunk>> store_page(LoadId load, TableInfo table, std::vector<Page> batches,
                                             Time deadline);
-  Task<StoredChunk> store_part(TableInfo table, Page page, Range range, KeyInterval keys,
-                               Semaphore& slots, Time deadline);
+  Task<StoredChunk> store_part(LoadId load, Intake::Clearance cleared, TableInfo table, Page page,
+                               Range range, KeyInterval keys, Semaphore& slots, Time deadline);
 
   Env& env_;
   ClusterView& view_;

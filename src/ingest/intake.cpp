@@ -121,6 +121,7 @@ Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t
                                       Time deadline, Time patient_until) {
   // In this order, so that writes to a range that is down or behind leave the room to others.
   co_await wait_until_writable(batch, deadline);
+  const Clearance cleared = clearance();
   // A repeat would put records back on the disks that a purge has erased since.
   if (const TableInfo* table = view_.layout().table(batch.table);
       table != nullptr && info.id.first_tried_after.value_or(Epoch()) < table->last_purge.epoch) {
@@ -130,7 +131,8 @@ Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t
   co_await credits_.pace(batch.table, bytes, deadline);
   const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
   Future<BatchOutcome> decided =
-      queue_.emplace_back(std::move(info), batch, bytes, deadline, patient_until).outcome.future();
+      queue_.emplace_back(std::move(info), batch, bytes, deadline, patient_until, cleared)
+          .outcome.future();
   queued_bytes_ += bytes;
   arrived_.notify();
   if (auto outcome = co_await until(deadline + settings_.seal_interval, decided))
@@ -246,7 +248,9 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphor
     StoreChunk chunk = co_await pack(std::move(batches));
     (co_await credit.next()).result.take();
     turn = {};
-    chunk.info.expiry = expiry();
+    chunk.info.expiry = std::ranges::min(
+        writes | std::views::transform([&](const Queued& write) { return expiry(write.cleared); }));
+    co_await require_no_repeat(writes, std::max(deadline, env_.now() + kLeastTimeForChunk));
     const bool offered = is_offered(chunk.info, view_, settings_);
     spreader.emplace(env_, view_, health_, nearby_nodes(view_), std::move(chunk),
                      ChunkSpreader::Options{usual_wait_, offered});
@@ -268,6 +272,24 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphor
   slot = {};
   turn = {};
   if (spreader) co_await spreader->finish();
+}
+
+bool Intake::is_purged_since(Clearance cleared, TableId table) const {
+  const TableInfo* info = view_.layout().table(table);
+  return (info != nullptr ? info->last_purge.epoch : view_.layout().last_purge()) > cleared.viewed;
+}
+
+// A purge may come while writes wait or are packed. After a refusal, each is tried again.
+Task<> Intake::require_no_repeat(const std::vector<Queued>& writes, Time deadline) {
+  std::vector<Task<std::optional<Epoch>>> questions;
+  for (const Queued& write : writes) {
+    if (is_purged_since(write.cleared, write.batch.table))
+      questions.push_back(client_.recall(write.info.id, deadline));
+  }
+  if (questions.empty()) co_return;
+  for (const std::optional<Epoch>& committed : co_await when_all(std::move(questions))) {
+    if (committed) throw Error(ErrorCode::kUnavailable, "a purge overtook the write");
+  }
 }
 
 Task<StoreChunk> Intake::pack(ChunkBatches batches) {

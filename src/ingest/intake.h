@@ -34,8 +34,20 @@ class Intake {
 
   // Room for `bytes` more in this node's memory. Throws kUnavailable at the deadline.
   Task<Semaphore::Permit> admit(uint64_t bytes, Time deadline);
-  // Until when a chunk that is stored now may commit.
-  Epoch expiry() const { return {known_epoch().value + settings_.chunk_expiry_epochs}; }
+  // What this node had heard of before it found that some records are no repeat of erased ones.
+  struct Clearance {
+    Epoch viewed;
+    Epoch known;
+  };
+  Clearance clearance() const { return {view_.epoch(), known_epoch()}; }
+  // If so, the log must be asked again.
+  bool is_purged_since(Clearance cleared, TableId table) const;
+  // Until when a chunk that is stored now may commit. Its holders also tell from this which purges
+  // its sender may have missed.
+  Epoch expiry(Clearance cleared) const {
+    return {std::max(cleared.known, view_.epoch()).value + settings_.chunk_expiry_epochs};
+  }
+  Epoch expiry() const { return expiry(clearance()); }
   void note_epoch(Epoch epoch) { newest_epoch_ = std::max(newest_epoch_, epoch); }
 
  private:
@@ -45,6 +57,7 @@ class Intake {
     uint64_t bytes = 0;  // Its expanded size.
     Time deadline;
     Time patient_until;  // It then no longer waits for holds on its keys.
+    Clearance cleared;
     Promise<BatchOutcome> outcome;
   };
 
@@ -56,6 +69,7 @@ class Intake {
   std::optional<Error> obstacle(const TableBatch& batch) const;
   Task<> seal_forever();
   Task<> save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphore::Permit turn);
+  Task<> require_no_repeat(const std::vector<Queued>& writes, Time deadline);
   Task<StoreChunk> pack(ChunkBatches batches);
   Task<CommandResult> commit(StoredChunk chunk, const std::vector<Queued>& writes, Time deadline);
 

@@ -54,15 +54,14 @@ Task<> Purger::purge(Epoch epoch) {
   co_await wait_for("news from the commit log",
                     [&]() -> Task<bool> { co_return (co_await attempt(find_obstacles())).ok(); });
   const auto is_due = [&](const TableInfo& table) {
-    return !obstacles_.contains(table.id) &&
-           node_.store.last_purge(table.id) < table.last_purge.epoch;
+    const Epoch most = put_off_.contains(table.id) ? put_off_.at(table.id) : kLastEpoch;
+    return node_.store.last_purge(table.id) < std::min(most, table.last_purge.epoch);
   };
   const auto is_rest_put_off = [&] {
     return !obstacles_.empty() &&
            std::ranges::none_of(node_.view.layout().tables() | std::views::values, is_due);
   };
   if (is_rest_put_off()) co_return co_await env_.sleep(1s);
-  const auto put_off = std::views::keys(obstacles_);
   node_.holder.take_oldest_late_chunk();
   const Time trimmed = env_.now();
   co_await clear_intake(trimmed);
@@ -81,18 +80,17 @@ Task<> Purger::purge(Epoch epoch) {
         co_return !node_.store.has_earlier_manifests();
       });
   // Last, as a copy from a peer may undo it at any time.
-  co_await wait_for(
-      "its segments to be written anew, or its outdated copies to be replaced",
-      [&]() -> Task<bool> {
-        co_await tidy_store();
-        // A file that has just been found again may be one.
-        if (has_old_parts(trimmed)) co_return false;
-        if (!co_await node_.store.finish_purge(epoch, {put_off.begin(), put_off.end()}))
-          co_return false;
-        // The next round does not wait for the tables that are left.
-        co_return node_.store.last_purge() >= epoch || is_rest_put_off() ||
-            node_.view.layout().last_purge() > epoch || node_.holder.has_late_chunk(epoch);
-      });
+  co_await wait_for("its segments to be written anew, or its outdated copies to be replaced",
+                    [&]() -> Task<bool> {
+                      co_await tidy_store();
+                      // A file that has just been found again may be one.
+                      if (has_old_parts(trimmed)) co_return false;
+                      if (!co_await node_.store.finish_purge(epoch, put_off_)) co_return false;
+                      // The next round does not wait for the tables that are left.
+                      co_return node_.store.last_purge() >= epoch || is_rest_put_off() ||
+                          node_.view.layout().last_purge() > epoch ||
+                          node_.holder.has_late_chunk(epoch);
+                    });
   node_.store.undo_purge(node_.holder.take_oldest_late_chunk());
   CW_PROBE("ingest.purged");
   co_await node_.store.save();
@@ -103,11 +101,13 @@ Task<> Purger::find_obstacles() {
       co_await node_.log.query(encode(Question(AskUnpurgedLoads{})), env_.now() + kQueryTimeout);
   co_await node_.view.reach(reply.stamp.epoch);
   obstacles_.clear();
-  for (const TableId table : decode<AskUnpurgedLoads::Answer>(reply.bytes)) {
+  put_off_ = decode<AskUnpurgedLoads::Answer>(reply.bytes);
+  for (const TableId table : put_off_ | std::views::keys) {
     obstacles_[table] = "a load, save or delete that began before the purge to end or to time out";
   }
   const Layout& layout = node_.view.layout();
   for (const Range* range : parked_before_purge(layout)) {
+    put_off_[range->table] = {};
     obstacles_[range->table] = fmt::format("{} to have its copies again", layout.describe(*range));
   }
 }

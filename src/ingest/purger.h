@@ -47,7 +47,8 @@ class Purger {
   std::string_view awaited_ = "its turn";
   bool awaits_trim_ = false;
   Obstacles obstacles_;
-  Epoch compacted_;  // The log's entries through it have left its file once.
+  std::map<TableId, Epoch> put_off_;  // The same tables. Their purges through the epoch can go on.
+  Epoch compacted_;                   // The log's entries through it have left its file once.
   TaskGroup tasks_;
 };
 

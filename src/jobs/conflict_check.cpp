@@ -34,6 +34,17 @@ uint64_t digest_of(const Schema& schema, const ColumnBatch& rows, size_t row,
   return digest;
 }
 
+// Whether even a record that came and went since the tag has left a trace.
+Task<bool> keeps_changes_since(StoreNode& store, Snapshot tag, TableId id, Time deadline) {
+  Result<> kept = co_await attempt(store.snapshots().add_lease(tag, id, deadline));
+  if (!kept && kept.error().code() == ErrorCode::kSnapshotExpired) co_return false;
+  kept.take();
+  co_await store.client().refresh(deadline);
+  const TableInfo table = co_await store.client().find_table(id, deadline);
+  // A purge spares a tag only if the table has not changed since, or was still empty then.
+  co_return tag.epoch >= table.last_purge.snapshot || tag.epoch >= table.first_write;
+}
+
 }  // namespace
 
 ConflictCheck::ConflictCheck(Context& context, JobService& jobs, ReadPoint read)
@@ -98,11 +109,17 @@ Task<Snapshot> ConflictCheck::check_since_tag() {
   Snapshot latest = co_await store.snapshots().latest(deadline, read_.user);
   const LogReply reply =
       co_await store.log().query(encode(Question(AskLastChanges{.removals_only = true})), deadline);
-  if (decode<AskLastChanges::Answer>(reply.bytes)[table] > read_.epoch) {
-    if (read_.epoch >= context_.view.oldest_snapshot(table)) co_return read_;
-    co_await require_no_new_key();
-  }
+  const bool has_removals = decode<AskLastChanges::Answer>(reply.bytes)[table] > read_.epoch;
+  Snapshot tag = read_;
+  tag.stamp = latest.stamp;
+  bool relies_on_traces = false;
+  if (has_removals) relies_on_traces = co_await keeps_changes_since(store, tag, table, deadline);
+  if (has_removals && !relies_on_traces) co_await require_no_new_key();
   co_await check_to_latest();
+  if (relies_on_traces) {
+    // They may have gone during the check.
+    if (!co_await keeps_changes_since(store, tag, table, deadline)) co_await require_no_new_key();
+  }
   // Merges heed the tag only while it keeps the table.
   co_await store.client().refresh(deadline);
   context_.view.require_kept(table, read_.epoch);
@@ -112,7 +129,9 @@ Task<Snapshot> ConflictCheck::check_since_tag() {
 Task<> ConflictCheck::require_no_new_key() {
   uint64_t found = 0;
   const PageRequest request{KeySet(keys_.value()), checked_.table.schema.key, kKeysInPage};
-  co_await read_pages(jobs_, checked_, request, [&](RecordBatch page) -> Task<> {
+  ReadPoint tag = checked_;
+  tag.snapshot = read_;
+  co_await read_pages(jobs_, tag, request, [&](RecordBatch page) -> Task<> {
     found += (co_await own_keys(std::move(page), SIZE_MAX)).size();
   });
   if (found == hashes_->size()) co_return;

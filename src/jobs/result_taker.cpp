@@ -262,8 +262,11 @@ Task<> ResultTaker::settle(JobOutcome& outcome) {
   // Even a first attempt may have a copy on its way.
   const bool is_in_doubt = change_.attempt.number > 0 || failed;
   if (!save_as_ || is_settled_ || !is_in_doubt) co_return;
-  auto first = co_await attempt(
-      context_.store.client().end_attempt(change_.attempt, context_.env.now() + kSettleTimeout));
+  Time end = context_.env.now() + kSettleTimeout;
+  // A client runs a save again that ends in doubt before its timeout.
+  if (outcome.failure && outcome.failure->code == ErrorCode::kCancelled)
+    end = std::max(end, deadline_);
+  auto first = co_await attempt(context_.store.client().end_attempt(change_.attempt, end));
   is_settled_ = first.ok();
   if (first && *first) {
     outcome.exception.reset();

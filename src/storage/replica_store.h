@@ -125,10 +125,10 @@ class ReplicaStore {
   Epoch last_purge() const { return last_purge_; }
   // The same for one table, whose purge need not wait for another's.
   Epoch last_purge(TableId table) const;
-  // Raises those towards `epoch`, for each table that is not `put_off` as far as its files allow,
+  // Raises those towards `epoch`, for each table as far as `put_off` and its files allow,
   // other than staged parts. False if a file of unknown contents is in the way. Throws
   // kDiskFailure.
-  Task<bool> finish_purge(Epoch epoch, std::set<TableId> put_off = {});
+  Task<bool> finish_purge(Epoch epoch, std::map<TableId, Epoch> put_off = {});
   // A file may have brought back what the purges after `epoch` removed.
   void undo_purge(Epoch epoch = {});
   // They have keys of any table. Those that are of no more use go with the next `save`.

@@ -109,7 +109,7 @@ void ReplicaStore::undo_purge(Epoch epoch) {
   purge_due_.notify();
 }
 
-Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::set<TableId> put_off) {
+Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::map<TableId, Epoch> put_off) {
   const std::set<FileId> on_disk = co_await files_.list();
   upkeep_->notice_files();
   if (tables_epoch_.get() < epoch || !found_parts_.empty() || has_earlier_manifests())
@@ -125,8 +125,8 @@ Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::set<TableId> put_off) {
     const Epoch clean = std::max(after, sweep.clean_through(retention));
     if (clean < retention.purged) note_behind(table, clean);
   };
-  for (const TableId table : put_off) {
-    note_behind(table, Epoch());
+  for (const auto& [table, through] : put_off) {
+    note_behind(table, through);
   }
   for (const auto& [table, horizon] : writing_) {
     note_file(table, horizon);
@@ -139,7 +139,8 @@ Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::set<TableId> put_off) {
       layers.insert(held.file);
       note_file(table, held.layer.after, replica->sweep_);
     }
-    if (put_off.contains(table) || !retention_of(table).purged) continue;
+    const bool can_wait = put_off.contains(table) && put_off.at(table) <= last_purge(table);
+    if (can_wait || !retention_of(table).purged) continue;
     // Jobs would go on reading these, and so keep the files that they were made over.
     std::erase_if(replica->deltas_, [](const KeptDeltaPtr& delta) { return delta->is_worn; });
   }

@@ -270,7 +270,7 @@ TEST_F(Shares, APurgeWaitsOnlyForSavesOfWhatItErases) {
   EXPECT_TRUE(waiting().empty());
   run(PurgeTable{kAnns, purged});
   restart();
-  EXPECT_EQ(waiting(), std::set{kAnns});
+  EXPECT_EQ(waiting(), (AskUnpurgedLoads::Answer{{kAnns, purged.previous()}}));
   run(AbandonLoad{LoadId{1}});
   EXPECT_TRUE(waiting().empty());
 }

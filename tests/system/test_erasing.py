@@ -177,13 +177,17 @@ def test_a_purge_reaches_the_log_of_a_node_that_has_lost_its_vote(start_cluster,
     assert people.run(emails) == ["bob@example.org"]
 
 
+def let_segments_stick(tmp_path, monkeypatch):
+    build = ["clang++-19", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "stuck.so"]
+    subprocess.run(build, input=STUCK_SEGMENTS, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "stuck.so"), prepend=" ")
+
+
 @pytest.mark.parametrize("absence", ["kill", "pause"])
 def test_a_node_whose_missed_purge_is_stuck_serves_only_other_tables(
     start_cluster, tmp_path, monkeypatch, absence
 ):
-    build = ["clang++-19", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "stuck.so"]
-    subprocess.run(build, input=STUCK_SEGMENTS, text=True, check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "stuck.so"), prepend=" ")
+    let_segments_stick(tmp_path, monkeypatch)
     cluster = start_cluster(flush_interval="200ms", replace_after="3s")
     people, other = (cluster.connect().create_table(n, COLUMNS, KEY) for n in ("people", "other"))
     other.write(rows(["dave"]))

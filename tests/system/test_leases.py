@@ -5,6 +5,7 @@ from ledgers import connect_through
 from local_cluster import wait_until
 from test_audit_bounds import ENDLESS, new_user
 from test_erasing import files_with
+from test_tag_numbers import let_time_pass
 from test_tags import COLUMNS, has_expired, pass_retention, rows, texts
 
 import chunkwise
@@ -45,4 +46,20 @@ def test_a_job_keeps_its_snapshot_of_the_tables_that_its_user_may_read(start_clu
     db.users.grant("bob", "read", "private")
     with pytest.raises(chunkwise.SnapshotExpired):
         own.submit(texts, {"other": bob.table("private")}, snapshot=old).result()
+    job.cancel()
+
+
+def test_the_tag_of_one_who_reads_fewer_tables_does_not_replace_a_lease(start_cluster):
+    cluster = start_cluster(1, **QUICK)
+    db, bob = connect_through(cluster, 0), new_user(cluster, "bob")
+    bob.create_table("own", COLUMNS, "id").write(rows(1))
+    private = db.create_table("private", COLUMNS, "id")
+    private.write(rows(1))
+    first = private.submit(ENDLESS)  # So that the number is still young on a busy machine.
+    old = bob.tag("bobs").snapshot
+    job = db.table("own").submit(ENDLESS, snapshot=old)
+    first.cancel()
+    private.write(rows(2))
+    let_time_pass(db, private, 10)
+    assert [record.text for record in private.scan(snapshot=old)] == texts_of(1)
     job.cancel()

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from detached import finished, follower, report, send, stop, with_table
 from local_cluster import wait_until
-from test_erasing import COLUMNS, KEY, files_with, rows
+from test_erasing import COLUMNS, KEY, files_with, let_segments_stick, rows
 from test_http import Api
 from test_kept_results import NAMES, all_that_comes
 
@@ -306,9 +306,12 @@ def test_a_new_member_of_the_log_gets_no_erased_key(start_cluster):
     assert not files_with(cluster.folder, "zoe_gone")
 
 
-def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster):
+def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster, tmp_path, monkeypatch):
+    let_segments_stick(tmp_path, monkeypatch)
     cluster = start_cluster(load_timeout="24h", **QUICK)
-    people = make_people(cluster)
+    people, folder = make_people(cluster), folder_of(cluster, 2)
+    wait_until(lambda: files_with(folder / "segments", "mia_of_people"))
+    (folder / "stuck").touch()
     cluster.kill(2)
     people.delete(prefix="mia_of_people")
     assert cluster.nodes[2]["address"] in people.purge()
@@ -320,9 +323,14 @@ def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster):
         with contextlib.suppress(OSError):
             return ask(cluster, "POST", "people/count", {}, node=2)
 
-    wait_until(lambda: "that it had missed, and waits for a load" in str(count()))
-    make_people(cluster, "other").purge()  # Time for it to ask the others.
+    wait_until(lambda: "that it had missed" in str(count()))
+    db = cluster.connect()
+    db.tag("timer", keep=5)  # Time for it to ask the others.
+    wait_until(lambda: not db.tags())
     assert "that it had missed" in str(count())
+    (folder / "stuck").unlink()
+    for file in files_with(folder / "segments", "mia_of_people"):
+        file.unlink(missing_ok=True)
     assert "error" not in ask(cluster, "POST", "people/commit?load=7&pages=1")
     wait_until(lambda: "error" not in count())
     assert not files_with(folder_of(cluster, 2), "mia_of_people")

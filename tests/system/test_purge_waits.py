@@ -56,3 +56,25 @@ def test_later_purges_do_not_hold_up_a_purge(start_cluster, name):
         finally:
             stop.set()
         other.result()
+
+
+def test_a_load_holds_up_only_the_purges_that_followed_it(start_cluster):
+    cluster = start_cluster(1, load_timeout="600min", **QUICK)
+    people = make_people(cluster)
+    people.delete(prefix="mia_of_people")
+
+    def post(target, body=None):
+        assert "error" not in ask(cluster, "POST", f"people/{target}", body)
+
+    post("stage?load=1&page=0", rows(["ann"]))
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(people.purge, timeout=60)
+        wait_until(lambda: ask(cluster, "GET", "people/purge").get("snapshot"))
+        post("stage?load=2&page=0", rows(["zoe_of_people"]))
+        post("purge?wait=false")
+        post("commit?load=1&pages=1")
+        assert first.result() == []
+    assert not files_with(cluster.folder, "mia_of_people")
+    assert not ask(cluster, "GET", "people/purge")["done"]
+    post("commit?load=2&pages=1")
+    wait_until(lambda: ask(cluster, "GET", "people/purge")["done"])

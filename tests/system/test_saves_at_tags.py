@@ -57,6 +57,25 @@ def test_only_a_change_to_its_own_keys_refuses_it(cluster):
     assert save(written, 5, 50) == 2
 
 
+def test_a_purge_that_spares_a_young_tag_refuses_only_what_it_may_hide(start_cluster):
+    db = start_cluster(1, snapshot_retention="10min", node_memory_bytes="1G").connect()
+    filled, empty = (db.create_table(name, COLUMNS, "id") for name in ("filled", "empty"))
+    filled.write(rows(1, range(10)))
+    db.tag("old")
+    empty.write(rows(1, [9]))
+    filled.purge()
+    for table in filled, empty:
+        table.write(rows(1, [14]))
+        table.delete([9, 14])
+    empty.purge()
+    assert save(filled, 0, 50) == 2
+    for key in 9, 14:
+        with pytest.raises(chunkwise.InvalidInput, match=rf"record \({key}\)"):
+            save(filled, key)
+    with pytest.raises(chunkwise.SnapshotExpired):
+        save(empty, 14)
+
+
 @pytest.mark.known_issue("promise-400", raises=chunkwise.SnapshotExpired)
 def test_a_new_key_is_saved_though_another_was_deleted(cluster):
     db = cluster.connect()

@@ -70,6 +70,28 @@ def test_a_save_whose_node_loses_the_commit_log_is_in_doubt(start_cluster):
     assert code_of(save) == "OutcomeUnknown"
 
 
+def test_a_save_that_is_cancelled_while_the_log_is_away_is_not_sent_elsewhere(start_cluster):
+    cluster = start_cluster(3, **SMALL)
+    with_table(cluster)
+
+    def start(job, attempt):
+        headers = {"Chunkwise-Attempt": attempt}
+        return send(cluster, 0, "POST", "/v1/tables/t/jobs?timeout=200", job, headers=headers)
+
+    save = start(SAVE | ENDLESS, "7.0")
+    wait_until(lambda: cluster.metrics(0)["jobs_running"])
+    (job,) = wait_until(cluster.connect().jobs)
+    witness = start(SAVE, "8.0")
+    wait_until(lambda: cluster.metrics(0)["jobs_queued"])
+    for node in 1, 2:
+        cluster.pause(node)
+    with closing(send(cluster, 0, "POST", f"/v1/jobs/{job['id']}/cancel")):
+        assert code_of(witness) == "OutcomeUnknown"
+        for node in 1, 2:
+            cluster.resume(node)
+        assert code_of(save) == "Cancelled"
+
+
 def test_a_save_that_does_not_say_when_it_began_is_in_doubt_too(start_cluster):
     cluster = start_cluster(3, **SMALL)
     _, token = with_writer(cluster)

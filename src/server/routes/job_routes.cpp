@@ -343,7 +343,9 @@ Task<HttpResponse> run_job(ApiCall& call) {
   watching.spawn([&]() -> Task<> {
     if (call.text("start_timeout").empty() && call.request.header("chunkwise-attempt").empty())
       co_return;
-    book.give_up(*job, "cannot reach " + co_await wait_until_cut_off(call.context, *job));
+    const std::string what = co_await wait_until_cut_off(call.context, *job);
+    // No other node should finish a save that has been cancelled.
+    if (!job->cancelled.done() || job->is_superseded) book.give_up(*job, "cannot reach " + what);
   });
   // The head tells the client that the cluster has its job.
   if (keep) co_await within(kSignOfLifeInterval, call.context.backups.copy_now(job));
