@@ -63,7 +63,7 @@ def returning_a_pair(head, members=""):
     "head, members",
     [
         ("@dataclass(frozen=True)\nclass Pair(abc.ABC)", ""),
-        ("@dataclass\nclass Pair(typing.Generic[typing.AnyStr])", ""),
+        ("@dataclass\nclass Pair(typing.Generic[typing.TypeVar('T')])", ""),
         ("@dataclass(slots=True)\nclass One: a: int\n@dataclass\nclass Pair(One)", ""),
         ("@dataclass\nclass Pair", "b = field(init=False, default='b')"),
         ("@dataclass\nclass Pair", "def __getstate__(self): return {'a': '1', 'b': 'b'}"),
@@ -76,7 +76,7 @@ def returning_a_pair(head, members=""):
         ("@dataclass\nclass Pair", "b = property(lambda _: 'b', lambda *_: None)"),
         (
             "class Two(typing.NamedTuple): a: int; b: str = 'b'\nclass Pair(Two)",
-            "def __getnewargs__(self): return 2, 2",
+            "def __reduce__(self): return Pair, (1,)",
         ),
     ],
 )
