@@ -15,3 +15,5 @@
 **Tests.** The two with `0_4` in their names in `test_backup_folders.py`, which make 0.4's file operations themselves. The tester's script, with the real 0.4, passes too. No network mount was tried.
 
 **Cost.** A link and two more reads for each change of the catalog. Five full backups of 50,000 records on one node took 0.11 to 0.14 s, and 0.10 to 0.13 s with 0.4's command, run in turn.
+
+The first form renamed the link without syncing it, which `test_durable_names.py` caught.

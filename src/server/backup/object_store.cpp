@@ -59,6 +59,11 @@ class FolderStore final : public ObjectStore {
     // A link replaces nothing that another is about to rename, but not every mount has links.
     if (link(from.c_str(), partial.c_str()) != 0 && (errno == EEXIST || !try_rename(from, partial)))
       return false;
+    // The link has changed the file's count of names. Another writer may have removed it.
+    if (const Descriptor linked(::open(partial.c_str(), O_RDONLY | O_CLOEXEC));
+        linked.get() < 0 ? errno != ENOENT : fsync(linked.get()) != 0) {
+      posix::fail("sync", to);
+    }
     if (is_unchanged()) {
       try_rename(partial, to);
     } else {
