@@ -110,12 +110,23 @@ struct RoomCheck {
     Taken taken(layout, creator, Thirds::kOwnForColumns);
     taken.columns.add(cost_of_columns(added), taken.own_weight);
     const uint64_t tenth = node_memory / 10;
-    const bool fits_memory =
-        std::min(taken.ranges.memory + staged, kTenthsForRanges * tenth) + taken.columns.memory <=
-        kTenthsForColumns * tenth;
+    const auto fits_beside = [&](uint64_t pages) {
+      return std::min(taken.ranges.memory + pages, kTenthsForRanges * tenth) +
+                 taken.columns.memory <=
+             kTenthsForColumns * tenth;
+    };
+    // Pages have a quarter whatever the tables take (StagingRoom), so only the rest is at their
+    // cost.
+    const bool fits_memory = fits_beside(staged - std::min(staged, node_memory / 4));
     const bool fits_message =
         std::min(taken.ranges.encoded, kBytesForSplits) + taken.columns.encoded <= kBytesForColumns;
     if (fits_memory && fits_message) return;
+    if (fits_message && fits_beside(0)) {
+      throw Error(ErrorCode::kLimitExceeded,
+                  "node_memory_bytes ({} MiB) leaves no room for more columns beside the loads "
+                  "under way; try again when they have committed, been abandoned or timed out",
+                  node_memory >> 20);
+    }
     throw Error(ErrorCode::kLimitExceeded,
                 "{} leaves no room for more columns beside those of {}; drop a table first, or use "
                 "fewer columns with shorter names",

@@ -24,26 +24,35 @@ void LoadRoom::require(const AskRoomForPage& ask, Epoch idle_through, Time now) 
   std::set<LoadId> idle;
   for (const auto& [id, load] : loads.all()) {
     if (load.closed || id == ask.load) continue;
-    if (!user.empty() && load.user != user && load.table != ask.table) continue;
+    const bool may_end = user.empty() || load.user == user;
+    if (!may_end && load.table != ask.table) continue;
     const auto asked = asked_.find(id);
     const bool has_asked = asked != asked_.end();
     // Two must not wait for each other.
     if (has_asked && asked->second.waits && now - asked->second.time < kLongestGapInWait) continue;
+    const bool is_idle = !has_asked && load.touched <= idle_through;
+    if (is_idle && !may_end) continue;
     awaited.insert(id);
-    if (!has_asked && load.touched <= idle_through) idle.insert(id);
+    if (is_idle) idle.insert(id);
   }
   if (!fits_without(awaited)) throw room.refusal(user);
   asked_[ask.load].waits = true;
   if (fits_without(idle) && !fits_without(displaced_)) {
     CW_PROBE("cluster.idle_load_displaced");
+    // The largest makes most room, but one of the same table is likelier to have been killed.
     displaced_.insert(std::ranges::max(idle, {}, [&](LoadId id) {
-      return std::pair(loads.all().at(id).table == ask.table, room.memory_of(loads.size_of(id)));
+      return room.memory_of(loads.size_of(id)) * (loads.all().at(id).table == ask.table ? 2 : 1);
     }));
   }
   throw Error(ErrorCode::kOverloaded,
               "other loads have as many parts as node_memory_bytes ({} MiB) has room for, and have "
               "neither ended nor been idle for {} s",
               ask.node_memory >> 20, idle_time_ / 1s);
+}
+
+bool LoadRoom::waits(LoadId load, Time now) const {
+  const auto asked = asked_.find(load);
+  return asked != asked_.end() && asked->second.waits && now - asked->second.time < 1s;
 }
 
 // Loads that have committed take as much as before, until they are trimmed.

@@ -1,6 +1,6 @@
 // On the log's leader: finds room for a page that the log would refuse. Nothing tells a load whose
 // client was killed from a slow one, so an idle load is abandoned early only for a page that needs
-// its room, and only if that is of the same user or table, or an administrator's. Not thread-safe.
+// its room, and only if that is of the same user, or an administrator's. Not thread-safe.
 #pragma once
 
 #include "cluster/state.h"
@@ -25,6 +25,16 @@ struct AskRoomForPage {
   CW_FIELDS(load, table, page, user, node_memory, size)
 };
 
+// To the leader, likewise: whether a page of the load has just been told to wait.
+struct AskIfLoadWaits {
+  static constexpr std::string_view kMethod = "cluster.ask_if_load_waits";
+  using Reply = bool;
+
+  LoadId load;
+
+  CW_FIELDS(load)
+};
+
 class LoadRoom {
  public:
   // A load is idle if it has neither staged a page nor asked for room for `idle_time`.
@@ -34,6 +44,7 @@ class LoadRoom {
 
   // Throws as AskRoomForPage says. The log had reached `idle_through` an `idle_time` ago.
   void require(const AskRoomForPage& ask, Epoch idle_through, Time now);
+  bool waits(LoadId load, Time now) const;
   // The loads that are to be abandoned.
   std::set<LoadId> take_displaced() { return std::exchange(displaced_, {}); }
 

@@ -72,6 +72,10 @@ Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, Clust
     load_room_.require(ask, epoch_as_of(settings_.load_timeout / kHaste), env_.now());
     return Empty{};
   });
+  service_.serve<AskIfLoadWaits>([this](const AskIfLoadWaits& ask) {
+    require_leadership();
+    return load_room_.waits(ask.load, env_.now());
+  });
   tasks_.spawn(watch_forever());
   tasks_.spawn(clean_up_forever());
 }

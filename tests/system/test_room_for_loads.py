@@ -68,6 +68,59 @@ def test_a_stranger_ends_nobodys_idle_load(start_cluster):
     assert ann.commit("anns", 1) == "ok"
 
 
+def test_a_load_that_cannot_fit_ends_no_colleagues(start_cluster):
+    cluster = small_node(start_cluster, **HASTY)
+    root, ann = Loader(cluster, None).create("ours"), Loader(cluster, "ann")
+    cluster.connect().users.grant("ann", "write", "ours")
+    assert root.stage("ours", 1, range(3)) is None
+    assert "in one user's share" in ann.stage("ours", 2, range(2 * OVER_HALF))
+    assert root.commit("ours", 1, pages=3) == "ok"
+
+
+@pytest.mark.parametrize(
+    "records", [1, pytest.param(100, marks=pytest.mark.known_issue("hang-804", race=True))]
+)
+def test_a_small_idle_load_of_the_same_table_is_spared(start_cluster, records):
+    loader = Loader(small_node(start_cluster, **HASTY), None).create("own").create("other")
+    assert loader.send("/own/stage?load=3&page=0", PAGE[:records]) == "ok"
+    assert loader.stage("other", 1, range(OVER_HALF)) is None
+    assert loader.stage("own", 2, range(OVER_HALF)) is None
+    assert loader.commit("own", 2) == "ok"
+    assert loader.commit("own", 3, pages=1) == "ok"
+
+
+def test_a_load_in_the_least_room_refuses_no_table(start_cluster):
+    cluster = small_node(start_cluster)
+    ann = Loader(cluster, "ann").create("own")
+    columns = {"k": "int"} | {f"c{number}".ljust(128, "x"): "int?" for number in range(1000)}
+
+    def create(name):
+        return ann.send("?timeout=60", {"name": name, "columns": columns, "key": ["k"]})
+
+    refusals = (create(f"t{number}") for number in itertools.count())
+    assert "more columns" in next(each for each in refusals if each != "ok")
+    cluster.connect().drop_table("t0")
+    assert ann.stage("own", 1, range(8)) is None
+    assert create("t0") == "ok"
+    assert ann.commit("own", 1, pages=8) == "ok"
+
+
+def test_a_waiting_page_gives_up_its_memory_for_a_large_request(start_cluster):
+    cluster = small_node(start_cluster, load_timeout="60h", flush_interval="1h")
+    bob = Loader(cluster, "bob").create("own")
+    assert bob.stage("own", 1, range(OVER_HALF)) is None
+    waiting = next(page for page in range(OVER_HALF) if bob.stage("own", 2, [page], timeout=6))
+    # With its escapes, it needs all the memory for requests.
+    large = [{"k": f"z{number}".ljust(2000, "\x02")} for number in range(750)]
+    assert bob.send("", {"name": "plain", "columns": {"k": "str"}, "key": ["k"]}) == "ok"
+    with ThreadPoolExecutor() as pool:
+        pool.submit(bob.stage, "own", 2, range(waiting, OVER_HALF))
+        answers = (bob.send("/plain/write?timeout=15", large) for _ in range(2))
+        refusal = next((answer for answer in answers if answer != "ok"), None)
+        assert bob.commit("own", 1) == "ok"
+    assert refusal is None
+
+
 def test_a_page_waits_for_a_live_load_and_holds_up_no_write(start_cluster):
     cluster = small_node(start_cluster, load_timeout="60h", flush_interval="1h")
     bob = Loader(cluster, "bob").create("own")

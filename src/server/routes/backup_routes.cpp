@@ -6,6 +6,7 @@
 #include "jobs/placeholder.h"
 #include "server/api/backup_page.h"
 #include "server/routes/client_numbers.h"
+#include "server/routes/page_room.h"
 #include "server/routes/range_room.h"
 #include "server/routes/routes.h"
 
@@ -273,8 +274,10 @@ Task<HttpResponse> import_page(ApiCall& call) {
   const uint64_t records = page.size;
   WriteKind kind = call.flag("update") ? WriteKind::kUpdate : WriteKind::kRestore;
   if (call.flag("deletes")) kind = WriteKind::kDelete;
-  co_await store.stage_load(load, table.id, number, std::move(page), call.deadline(), kind,
-                            call.user, call.token_digest());
+  co_await stage_or_give_way(
+      call, load,
+      store.stage_load(load, table.id, number, std::move(page), call.deadline(), kind, call.user,
+                       call.token_digest()));
   co_return json_response({{"records", records}});
 }
 

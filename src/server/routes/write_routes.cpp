@@ -3,6 +3,7 @@
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
 #include "server/routes/client_numbers.h"
+#include "server/routes/page_room.h"
 #include "server/routes/range_room.h"
 #include "server/routes/routes.h"
 
@@ -244,8 +245,10 @@ Task<HttpResponse> stage_page(const ApiCall& call, const Body& body, const Table
   const WriteKind kind = call.flag("update") ? WriteKind::kUpdate : WriteKind::kPut;
   RecordBatch page = co_await body.read(table.schema, kind, as_page);
   const uint64_t records = page.size;
-  co_await call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline(),
-                                         kind, call.user, call.token_digest());
+  co_await stage_or_give_way(
+      call, load,
+      call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline(), kind,
+                                    call.user, call.token_digest()));
   call.context.metrics.count_written(call.user, records);
   co_return json_response({{"records", records}});
 }
