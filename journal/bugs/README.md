@@ -145,6 +145,23 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-610: A Source could not return its own named tuple](promise-610-named-tuples-of-a-source.md)
 - [wrong-606: Hashes of constants, and lazy ones, were copied](wrong-606-hashes-of-constants-and-lazy-ones.md)
 - [wrong-607: Attributes with the names of caches vanished](wrong-607-attributes-named-like-caches.md)
+- [wrong-720: A local dataclass's fields came back as their names](wrong-720-fields-came-back-as-their-names.md)
+- [wrong-700: Arrow's arrays lost the memory that they shared](wrong-700-arrow-lost-the-memory-that-it-shared.md)
+- [wrong-701: Arrays lost their layout, and sums their last bits](wrong-701-arrays-lost-their-layout.md)
+- [wrong-702: A view that travels without its base has another](wrong-702-a-view-without-its-base.md)
+- [promise-713: Objects that hash by an id were slow or refused](promise-713-objects-that-hash-by-id.md)
+- [promise-714: Unread annotations refused jobs with packages](promise-714-annotations-beside-packages.md)
+- [promise-715: Kept hashes of numbers were refused](promise-715-hashes-of-numbers.md)
+- [wrong-710: Objects inside a package's value were changed](wrong-710-own-objects-in-package-values.md)
+- [wrong-711: A query did not find the job's globals](wrong-711-globals-in-a-query.md)
+- [wrong-712: Memoised hashes were copied](wrong-712-memoised-hashes.md)
+- [promise-792: A job with pytz was refused once the client had used it](promise-792-lazy-set-taken-for-a-change.md)
+- [promise-793: Jobs with an untouched package were refused at random](promise-793-set-order-taken-for-a-change.md)
+- [promise-794: A query with datetime or inf was refused](promise-794-query-with-datetime-or-inf.md)
+- [promise-795: Large globals were sent on a guess](promise-795-large-unused-globals.md)
+- [promise-796: An empty slice of an Arrow column got the result refused](promise-796-empty-arrow-slice.md)
+- [promise-797: A plain view of a mapped array could not be sent](promise-797-view-of-a-mapped-array.md)
+- [wrong-790: An enum whose mix-in computes had another text](wrong-790-enum-text.md)
 
 ## Input was read on a guess
 
@@ -201,6 +218,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [file-455: Floats in folders' names became text](file-455-partition-floats.md)
 - [file-542: `conversion_rate` was taken for a version](file-542-conversion-is-no-version.md)
 - [file-543: A partition named `None` became missing](file-543-partition-named-none.md)
+- [file-693: A partition whose recorded type was stale was refused](file-693-stale-pandas-types.md)
+- [file-694: A backslash in a pattern was refused](file-694-backslashes-in-patterns.md)
+- [file-771: A stale recorded type changed a partition's values](file-771-more-stale-pandas-types.md)
+- [file-776: A pattern with `[[=a=]]` matched no file from Python](file-776-named-letters-in-patterns.md)
 
 ## What might be the last copy was removed, or went unchecked
 
@@ -232,6 +253,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-431: Parts of a load on disks at other addresses](loss-431-parts-of-a-load-at-other-addresses.md)
 - [loss-470: A load's parts were not sought while a holder was down](loss-470-parts-while-a-holder-is-down.md)
 - [loss-620: A finished backup could be lost on an S3 server that ignores `If-Match`](loss-620-s3-server-that-ignores-conditions.md)
+- [loss-690: In a folder without locks, a command that woke undid later backups](loss-690-a-folder-without-locks.md)
+- [loss-691: A removal on a full volume took the pages of a backup that then succeeded](loss-691-room-made-from-a-live-backup.md)
+- [loss-770: A command that woke undid backups of 0.4](loss-770-woken-beside-0-4.md)
 
 ## Nodes were counted in place of machines
 
@@ -279,6 +303,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-400: An append at an old tag is refused though only other keys have changed](promise-400-append-at-an-old-tag.md)
 - [promise-584: A tag took the lease from a reader at its number](promise-584-a-tag-took-a-readers-lease.md)
 - [hang-621: A parked chunk of several tables held up the purges of sound tables](hang-621-parked-chunk-of-several-tables.md)
+- [hang-681: The log placed ranges on nodes in maintenance](hang-681-the-log-places-ranges-on-nodes-in-maintenance.md)
+- [promise-734: A late reader of a removed tag lost it](promise-734-a-late-reader-lost-a-removed-tag.md)
+- [promise-735: A save just after a tag was refused](promise-735-a-save-just-after-a-tag.md)
+- [promise-810: A stranger's tag took the place of a lease](promise-810-a-strangers-tag.md)
+- [promise-811: An append at a young tag was refused, where one at an old tag was made](promise-811-an-append-at-a-young-tag.md)
 
 ## A stream went on without being sure
 
@@ -306,6 +335,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-631: A stream of 0.4 passed a tombstone that went during the upgrade](loss-631-an-upgraded-stream-passed-a-gap.md)
 - [hang-645: A long topic could not be read again with its own table of rejects](hang-645-old-rejects-far-apart.md)
 - [promise-646: A stream was refused its own rejects once one was compacted away](promise-646-compacted-reject.md)
+- [hang-773: A partition stopped as a new topic with no outage](hang-773-stopped-with-no-outage.md)
+- [hang-775: An outage of two minutes stopped every idle, emptied partition](hang-775-idle-partitions-after-an-outage.md)
 
 ## A job's copies did not learn what became of it
 
@@ -335,6 +366,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-332: A refused restore left its users](promise-332-a-refused-restore-left-its-users.md)
 - [wrong-213: A reply that was cut in its head counted as whole](wrong-213-a-reply-cut-in-its-head.md)
 - [promise-330: A copy of a change that got `Unavailable` could still be made](promise-330-a-copy-after-unavailable.md)
+- [promise-731: A copy of a save that had been stopped was made](promise-731-a-copy-of-a-stopped-save.md)
+- [promise-814: A cancelled save was run again by its client, and made](promise-814-a-cancelled-save-was-retried.md)
 
 ## A right or a purge was checked in too few places
 
@@ -363,6 +396,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-580: A new member of the log wrote erased keys to its disk](hole-580-erased-keys-in-a-new-members-log.md)
 - [hole-581: A later purge hid one that a node had missed](hole-581-a-later-purge-hid-a-missed-one.md)
 - [hole-583: A failed save or load kept erased records past a purge](hole-583-a-failed-save-kept-erased-records.md)
+- [hole-695: Backups after a purge kept the erased records](hole-695-purged-records-in-later-backups.md)
+- [loss-683: A drop took kept results that a purge had spared](loss-683-a-drop-takes-results-that-a-purge-spared.md)
+- [hole-733: A repeat of a write put erased records back on the disks](hole-733-a-repeat-stored-erased-records.md)
+- [hole-772: Purged records stayed in later backups in two more ways](hole-772-purges-that-a-backup-missed.md)
+- [hole-812: A repeat that a purge overtook inside a node stayed on all disks](hole-812-a-repeat-overtaken-by-a-purge.md)
 
 ## Something had no bound, or one that all users shared
 
@@ -422,6 +460,21 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-555: A user's share of the disks was not checked through a node that lacked the table](hole-555-disk-share-through-another-node.md)
 - [hang-551: An open load took the log's members far past `node_memory_bytes`](hang-551-open-loads-swelled-the-log.md)
 - [hang-556: A user's repeated large changes swelled the log's history](hang-556-large-changes-swelled-the-history.md)
+- [hang-661: A small node waited for a trim that a larger leader never made](hang-661-small-node-never-trims.md)
+- [hang-662: A waiting change hurried no flush](hang-662-waiting-change-hurried-no-flush.md)
+- [hang-663: A killed load makes its own rerun fail](hang-663-rerun-of-killed-load.md)
+- [hang-670: Small nodes refused loads and tables that they can hold](hang-670-small-nodes-refused-what-fits.md)
+- [hang-671: A load's leftover parts stopped its user's writes and deletes](hang-671-staged-parts-stopped-plain-writes.md)
+- [hang-672: Administrators' changes, grants and tags could swell the log's history](hang-672-changes-that-nothing-paced.md)
+- [hang-673: A hundred small loads ended a node's maintenance](hang-673-small-loads-ended-a-maintenance.md)
+- [hang-676: Large pages beside many staged parts pass the smallest nodes' memory](hang-676-large-pages-beside-staged-parts.md)
+- [hole-675: Tables from a backup of 0.4 count for nobody](hole-675-tables-from-older-backups.md)
+- [hang-677: Presplits with long keys that fill their room pass the nodes' memory](hang-677-presplits-that-fill-their-room.md)
+- [hole-742: An audit event that was longer than its table's share was dropped whole](hole-742-a-long-audit-event-was-dropped-whole.md)
+- [hang-800: Pages that waited for room held up writes and live loads](hang-800-waiting-pages-held-up-others.md)
+- [hang-801: A load that could never fit ended another user's paused one](hang-801-a-load-ended-a-colleagues.md)
+- [hang-802: A small paused load was abandoned for nothing](hang-802-a-small-load-was-ended-for-nothing.md)
+- [hang-803: A killed load refused new tables](hang-803-a-killed-load-refused-new-tables.md)
 
 ## A message named the wrong cause
 
@@ -470,6 +523,14 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-520: A round waited for an owner that the job had already replaced](hang-520-a-round-waits-for-an-owner-that-was-replaced.md)
 - [hang-476: A loss just after a long round cost that whole round](hang-476-a-loss-just-after-a-long-round.md)
 - [hang-510: Owners that were busy for a second ended a job](hang-510-busy-owners-end-a-job.md)
+- [hang-692: A dead broker kept stalling the other brokers' partitions](hang-692-a-dead-broker-stalled-the-others.md)
+- [hang-730: A killed restore of several tables held up a purge](hang-730-a-dead-draft-held-up-a-purge.md)
+- [promise-682: A write from Python ended a save's hold after 0.3 s](promise-682-a-write-ends-a-hold-early.md)
+- [hang-732: Later purges kept a purge from ending](hang-732-later-purges-starved-a-purge.md)
+- [hang-740: A receipt broke a sound connection on a slow link](hang-740-a-receipt-broke-a-slow-link.md)
+- [hang-741: A slow upload was cut off as soon as it had arrived](hang-741-a-slow-upload-was-cut-off-on-arrival.md)
+- [hang-744: A range could not split while it waited for a drain](hang-744-no-split-while-a-drain-waits.md)
+- [hang-813: Later purges kept a purge from ending while loads overlapped](hang-813-later-purges-and-loads.md)
 
 ## A test was wrong, or raced
 
@@ -489,6 +550,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
 - [A hidden member, or a clock that gains in steps, expired fresh records](loss-60-clocks-that-hide-or-creep.md)
+- [promise-746: Jumps of the clock expired a snapshot early](promise-746-jumps-of-the-clock-expired-a-snapshot-early.md)
 
 ## A retry or a late copy was not known for one
 
@@ -563,6 +625,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-523: An environment's time zone was taken for the machine's](promise-523-an-environments-zone-was-taken-for-the-machines.md)
 - [hang-609: Arrow's threads crashed or hung a job](hang-609-arrows-threads.md)
 - [promise-608: An unseeded Crammer-Singer fit was answered](promise-608-an-unseeded-crammer-singer-fit.md)
+- [wrong-791: A writer that Python 3.13 rejects was answered](wrong-791-space-as-a-mark-of-csv.md)
 
 ## A stand-in or a model did not act as the real thing
 
@@ -595,6 +658,17 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A second table's column `µs` was no attribute](bug-normalised-names-of-second-records.md)
 - [A second table's records are like the first's](wrong-17-one-kind-of-record.md)
 - [wrong-535: A table raised where a list does not](wrong-535-table-raised-where-a-list-does-not.md)
+- [wrong-721: `operator.iadd` of a list and a table left the list unchanged](wrong-721-iadd-of-a-table-was-lost.md)
+- [wrong-705: Guarded functions have other docstrings](wrong-705-guarded-functions-have-other-docstrings.md)
+- [promise-753: Indexes and slices built a whole second table](promise-753-indexes-built-a-second-table.md)
+- [wrong-750: Under groupby, a generator's ending ran out of turn](wrong-750-ending-under-groupby.md)
+- [wrong-751: Models closed a generator at another time](wrong-751-generators-closed-at-another-time.md)
+- [wrong-752: A table's text was an address](wrong-752-table-as-text.md)
+- [promise-781: Each scattered index into a long table took a pass](promise-781-a-pass-for-each-scattered-index.md)
+- [wrong-780: An iterator over a second table missed a change](wrong-780-second-table-changed-under-an-iterator.md)
+- [wrong-782: `json` gave a table to `default`](wrong-782-json-gave-a-table-to-default.md)
+- [wrong-785: Under groupby, code that the lowering passes over ran out of turn](wrong-785-endings-that-the-lowering-passes-over.md)
+- [wrong-786: A loop that left groupby kept changes for the rest of the group](wrong-786-changes-for-a-group-that-is-left.md)
 
 ## Other causes
 
@@ -630,81 +704,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-648: The check of old rejects can outlast its request](hang-648-many-old-rejects.md)
 - [hang-649: Another host cannot clear a volume that the first backup filled](hang-649-first-backup-fills-volume.md)
 - [test-658: A backup's layer was counted as saved before its files were put](test-658-a-layer-counted-before-it-was-saved.md)
-- [hang-661: A small node waited for a trim that a larger leader never made](hang-661-small-node-never-trims.md)
-- [hang-662: A waiting change hurried no flush](hang-662-waiting-change-hurried-no-flush.md)
-- [hang-663: A killed load makes its own rerun fail](hang-663-rerun-of-killed-load.md)
-- [hang-681: The log placed ranges on nodes in maintenance](hang-681-the-log-places-ranges-on-nodes-in-maintenance.md)
 - [promise-680: A refused change stayed on the audit record as 202](promise-680-a-refused-change-stays-at-202.md)
-- [file-693: A partition whose recorded type was stale was refused](file-693-stale-pandas-types.md)
-- [file-694: A backslash in a pattern was refused](file-694-backslashes-in-patterns.md)
-- [hang-692: A dead broker kept stalling the other brokers' partitions](hang-692-a-dead-broker-stalled-the-others.md)
-- [hole-695: Backups after a purge kept the erased records](hole-695-purged-records-in-later-backups.md)
-- [loss-690: In a folder without locks, a command that woke undid later backups](loss-690-a-folder-without-locks.md)
-- [loss-691: A removal on a full volume took the pages of a backup that then succeeded](loss-691-room-made-from-a-live-backup.md)
-- [wrong-720: A local dataclass's fields came back as their names](wrong-720-fields-came-back-as-their-names.md)
-- [wrong-721: `operator.iadd` of a list and a table left the list unchanged](wrong-721-iadd-of-a-table-was-lost.md)
 - [promise-703: A package seeds itself in C unseen](promise-703-a-package-seeds-itself-in-c.md)
 - [promise-704: The command line gets no environment](promise-704-the-command-line-gets-no-environment.md)
-- [wrong-700: Arrow's arrays lost the memory that they shared](wrong-700-arrow-lost-the-memory-that-it-shared.md)
-- [wrong-701: Arrays lost their layout, and sums their last bits](wrong-701-arrays-lost-their-layout.md)
-- [wrong-702: A view that travels without its base has another](wrong-702-a-view-without-its-base.md)
-- [wrong-705: Guarded functions have other docstrings](wrong-705-guarded-functions-have-other-docstrings.md)
-- [hang-670: Small nodes refused loads and tables that they can hold](hang-670-small-nodes-refused-what-fits.md)
-- [hang-671: A load's leftover parts stopped its user's writes and deletes](hang-671-staged-parts-stopped-plain-writes.md)
-- [hang-672: Administrators' changes, grants and tags could swell the log's history](hang-672-changes-that-nothing-paced.md)
-- [hang-673: A hundred small loads ended a node's maintenance](hang-673-small-loads-ended-a-maintenance.md)
-- [hang-676: Large pages beside many staged parts pass the smallest nodes' memory](hang-676-large-pages-beside-staged-parts.md)
-- [hole-675: Tables from a backup of 0.4 count for nobody](hole-675-tables-from-older-backups.md)
-- [hang-677: Presplits with long keys that fill their room pass the nodes' memory](hang-677-presplits-that-fill-their-room.md)
-- [hang-730: A killed restore of several tables held up a purge](hang-730-a-dead-draft-held-up-a-purge.md)
 - [Three leads on rights and erasure that were no bugs](leads-on-rights-and-erasure.md)
-- [loss-683: A drop took kept results that a purge had spared](loss-683-a-drop-takes-results-that-a-purge-spared.md)
-- [promise-682: A write from Python ended a save's hold after 0.3 s](promise-682-a-write-ends-a-hold-early.md)
-- [promise-753: Indexes and slices built a whole second table](promise-753-indexes-built-a-second-table.md)
-- [wrong-750: Under groupby, a generator's ending ran out of turn](wrong-750-ending-under-groupby.md)
-- [wrong-751: Models closed a generator at another time](wrong-751-generators-closed-at-another-time.md)
-- [wrong-752: A table's text was an address](wrong-752-table-as-text.md)
-- [hang-732: Later purges kept a purge from ending](hang-732-later-purges-starved-a-purge.md)
-- [hole-733: A repeat of a write put erased records back on the disks](hole-733-a-repeat-stored-erased-records.md)
-- [promise-731: A copy of a save that had been stopped was made](promise-731-a-copy-of-a-stopped-save.md)
-- [promise-734: A late reader of a removed tag lost it](promise-734-a-late-reader-lost-a-removed-tag.md)
-- [promise-735: A save just after a tag was refused](promise-735-a-save-just-after-a-tag.md)
-- [promise-713: Objects that hash by an id were slow or refused](promise-713-objects-that-hash-by-id.md)
-- [promise-714: Unread annotations refused jobs with packages](promise-714-annotations-beside-packages.md)
-- [promise-715: Kept hashes of numbers were refused](promise-715-hashes-of-numbers.md)
 - [promise-716: A negative seed was refused](promise-716-a-negative-seed.md)
-- [wrong-710: Objects inside a package's value were changed](wrong-710-own-objects-in-package-values.md)
-- [wrong-711: A query did not find the job's globals](wrong-711-globals-in-a-query.md)
-- [wrong-712: Memoised hashes were copied](wrong-712-memoised-hashes.md)
-- [hang-740: A receipt broke a sound connection on a slow link](hang-740-a-receipt-broke-a-slow-link.md)
-- [hang-741: A slow upload was cut off as soon as it had arrived](hang-741-a-slow-upload-was-cut-off-on-arrival.md)
-- [hang-744: A range could not split while it waited for a drain](hang-744-no-split-while-a-drain-waits.md)
 - [hang-745: A driver's own work is lost with its node](hang-745-a-driver-s-own-work-is-lost-with-its-node.md)
-- [hole-742: An audit event that was longer than its table's share was dropped whole](hole-742-a-long-audit-event-was-dropped-whole.md)
 - [promise-743: No backup could be made on an S3 server that refuses conditional puts](promise-743-no-backup-where-conditions-are-refused.md)
-- [promise-746: Jumps of the clock expired a snapshot early](promise-746-jumps-of-the-clock-expired-a-snapshot-early.md)
-- [file-771: A stale recorded type changed a partition's values](file-771-more-stale-pandas-types.md)
-- [file-776: A pattern with `[[=a=]]` matched no file from Python](file-776-named-letters-in-patterns.md)
-- [hang-773: A partition stopped as a new topic with no outage](hang-773-stopped-with-no-outage.md)
-- [hang-775: An outage of two minutes stopped every idle, emptied partition](hang-775-idle-partitions-after-an-outage.md)
-- [hole-772: Purged records stayed in later backups in two more ways](hole-772-purges-that-a-backup-missed.md)
-- [loss-770: A command that woke undid backups of 0.4](loss-770-woken-beside-0-4.md)
-- [promise-781: Each scattered index into a long table took a pass](promise-781-a-pass-for-each-scattered-index.md)
-- [wrong-780: An iterator over a second table missed a change](wrong-780-second-table-changed-under-an-iterator.md)
-- [wrong-782: `json` gave a table to `default`](wrong-782-json-gave-a-table-to-default.md)
-- [wrong-785: Under groupby, code that the lowering passes over ran out of turn](wrong-785-endings-that-the-lowering-passes-over.md)
-- [wrong-786: A loop that left groupby kept changes for the rest of the group](wrong-786-changes-for-a-group-that-is-left.md)
-- [promise-792: A job with pytz was refused once the client had used it](promise-792-lazy-set-taken-for-a-change.md)
-- [promise-793: Jobs with an untouched package were refused at random](promise-793-set-order-taken-for-a-change.md)
-- [promise-794: A query with datetime or inf was refused](promise-794-query-with-datetime-or-inf.md)
-- [promise-795: Large globals were sent on a guess](promise-795-large-unused-globals.md)
-- [promise-796: An empty slice of an Arrow column got the result refused](promise-796-empty-arrow-slice.md)
-- [promise-797: A plain view of a mapped array could not be sent](promise-797-view-of-a-mapped-array.md)
 - [promise-798: The command line cannot print a frame](promise-798-run-cannot-print-a-frame.md)
-- [wrong-790: An enum whose mix-in computes had another text](wrong-790-enum-text.md)
-- [wrong-791: A writer that Python 3.13 rejects was answered](wrong-791-space-as-a-mark-of-csv.md)
-- [hang-813: Later purges kept a purge from ending while loads overlapped](hang-813-later-purges-and-loads.md)
-- [hole-812: A repeat that a purge overtook inside a node stayed on all disks](hole-812-a-repeat-overtaken-by-a-purge.md)
-- [promise-810: A stranger's tag took the place of a lease](promise-810-a-strangers-tag.md)
-- [promise-811: An append at a young tag was refused, where one at an old tag was made](promise-811-an-append-at-a-young-tag.md)
-- [promise-814: A cancelled save was run again by its client, and made](promise-814-a-cancelled-save-was-retried.md)
