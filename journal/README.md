@@ -209,6 +209,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [The tests of release 0.2, on this build](tests-of-the-last-release.md)
 - [Were tests weakened for release 0.4?](tests-that-changed-for-0-4.md)
 - [Tests that had been weakened](weakened-tests.md)
+- [What the fixes of release 0.5 cost](what-the-fixes-of-0-5-cost.md)
 - [Leads in the store, and what became of them](leads-in-the-store.md)
 - [A review of the design, the defaults and the docs](design-review.md)
 - [The work that followed release 0.2](refused-work.md)

@@ -37,15 +37,35 @@ An audit of release 0.4 listed tests that were changed until they passed, and mo
 | a commit through another table gets another message | stricter: both tables are checked |
 | wrong-412's expected failure moved from `fees.ZONE` to `fees.first`, and the package `FEES` grew | stricter, by a second reader (a model). `ZONE` must now be refused by name, and every other case keeps its outcome. `fee()` adds `first`, so the new case shows a real wrong answer |
 | `test_an_enum_whose_mix_in_has_an_init` is an expected failure only in part | stricter, by the same reader. It still compares `legs`, and now an alias, each value and the lookup by value. What is still refused stays a strict expected failure |
+| `test_a_later_purge_does_not_hide…` holds the purge up with a stuck disk | **it was weaker**, by another second reader (a model), who also judged the rows below. It dropped the reason for the wait, and deleted the segments itself. The reason is back, and `test_a_missed_purge_is_done_while_a_later_one_waits` has a sound disk. Both fail if the node asks only about the last purge |
+| `test_a_backup_after_a_purge…` removes backup 1, not all but two | as strict, by reading: there are three. It has two more cases |
+| `test_an_emptied_partition…[empty]` became an expected failure | its checks are the same, but **the product is weaker**, as loss-362 says. It fails because the partition does not stop |
+| `replacing_a_missing_field` expects another refusal | as strict: it must still be refused with its cause. It passes on 3.11 and 3.14 |
+| `test_any_unseeded_draw…` became two tests | stricter: the old case must pass, twice. The new expected failure fails because the draw is answered |
+| `as_text` also takes `str(labels)[0]` | stricter: with a table's `repr` taken out, only that part differs. It makes the job start again on lists, so `as_json` checks `json` alone |
+| `Shares.APurgeWaitsOnly…` also expects an epoch | stricter. It fails if a save at the purge's own snapshot holds the purge up |
+| `test_union_find…` seeks its page file only among the cluster's processes | as strict, by a third reader (a model), who judged this row and those below by reading. It must still find the file, with the same checks. That none is left is still checked among all processes |
+| the two tests of a missed purge share their start | stricter: no step went, the node must name the load that it waits for, and so must the purge |
+| `scripted_broker.py` keeps to the sizes that a fetch asks for | as strict: so does Kafka, and the first batch still comes whole |
+| `test_load_totals.py`: seven tests became the expected failures file-25 and file-26 | they had expected the wrong sums, [which was a mistake](bugs/file-26-totals-without-a-word.md). They now count the records, where they compared them. The two checks that were right are a test of their own |
+| `test_retries.py`: four tests also run on the defaults | stricter. With `shares_stay` every old check holds, and a killed worker must be counted on its own node. Only a worker that has already gone is excused from being killed |
+| `test_a_node_that_was_removed_while_it_slept…` has a second job | as strict. The first may now end on the news of its take-over, so either may take the path `jobs.node_removed`, but both must be seen to end |
+| `test_slow_links.py` | stricter: the same write, link and 24 s, and nine nodes must now pass |
+| the hot list that must be refused has a width of 13,000, not 5,000 | stricter: 5,000 must now be answered, and 16 MiB is no longer an expected failure |
+| `test_models.py` passes `missing=` with a `Booster` | the same scores are compared. **The product asks for more**, as [wrong-226](bugs/wrong-226-what-a-model-does-not-show.md) says |
+| `checkpoint_test` and `sharing_test` | stricter, as the first table says. Every case of 0.4 is there with its seed, and no bound is wider |
 
 No other line that was removed from a test since 0.4 made it less strict.
 
 ## Left open
 
-- **`test_requests_that_wait_give_up_their_memory`** fails on 0.4 in all three cases, but the two with a purge only at their count of evictions. A purge waits just 10 s for a job, so the write gets through in the end.
+- **`test_a_later_purge_does_not_hide…`** failed in one of two runs of all cluster tests on a busy machine: the node answered a count while its disk was stuck. The cause is not known, nor whether it still had the record.
+- **A stall of 52 ms**, against 50, failed `test_ten_thousand_chunks…` in the other run. It was not traced.
+- **Two more failures with six tests at a time on four cores**, each once. `test_a_result_past_the_nodes_room_makes_way_for_jobs` stalled for 68 ms, and for 5 to 13 ms in seven reruns. A profile of one of those shows the kernel freeing pages, in `recvmsg` and in the allocator's `madvise`, as in hang-10.
+  `test_a_job_that_timed_out_counts_for_its_user` gave the heavy user 88% of the time, against 90: that job gets a fixed 3 s, while a starved machine slows the other. Neither was traced as it failed, and both are unchanged.
 - **A late split.** With three of them and 50 busy processes on four cores, `test_ten_thousand_chunks…` missed its 120 s in two runs of three. Merges and moves went on, at three moves a second, and only the split was missing.
-  Either the starved writer had not filled the range, or the range waited behind the drain, during which it may not split. The second is now fixed, as hang-744. The test is unchanged, and was not run again under that load.
-- **`test_union_find_of_five_times_the_limit_gets_a_page_file`** failed once on a very busy machine, and passed three runs beside 40 busy processes. Its page file lasts under 6 s, and it looks for it among the mappings of every process on the machine.
-  That a slow look missed it is a guess.
+  Either the starved writer had not filled the range, or the range waited behind the drain, during which it may not split. The second is now fixed, as hang-744. The test is unchanged, and three more runs under a yet heavier load were cut off after 400 s, with no result.
+- **`test_union_find_of_five_times_the_limit_gets_a_page_file`** failed once on a very busy machine, and passed three runs beside 40 busy processes. Its page file lasts under 6 s, and it looked for it among the mappings of every process on the machine.
+  Under load one such look took 4.5 to 11 s, so it now looks only at the cluster's processes. The failure itself was not repeated.
 - **Rounds of 33 s under cuts** pass their bound of 2 on the test's seed. Two of 16 runs over eight seeds took 2.9 and 3.9 times their usual time, and three were over the bound before hang-520 was fixed.
   Moving an unrelated timer gave 3.5 on the test's own seed, with restarts: that job lost its state before its first checkpoint.

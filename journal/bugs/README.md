@@ -20,6 +20,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-227: Jobs ignored the variables that choose a numerical kernel](wrong-227-jobs-ignore-the-choice-of-kernel.md)
 - [wrong-482: A save that was taken over filled a later table of its name](wrong-482-save-into-a-later-table.md)
 - [wrong-570: Of two shares of a load with one key, either record won](wrong-570-shares-of-a-load-with-one-key.md)
+- [loss-900: Release 0.4's `restore` skipped pages when it went on from this release's](loss-900-a-restore-resumed-by-another-release.md)
 
 ## Unknown was taken for nothing, or a fact had no proof
 
@@ -80,6 +81,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-537: A setter's effect happened twice](wrong-537-setter-in-a-constructor.md)
 - [wrong-538: A function had another class in pieces](wrong-538-class-of-a-function.md)
 - [hang-544: A loop over the records of two tables did not end](hang-544-records-lost-their-columns.md)
+- [wrong-923: A node that had not joined gave an empty audit record](wrong-923-an-empty-audit-from-a-starting-node.md)
 
 ## A name or value changed as it travelled
 
@@ -162,6 +164,15 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-796: An empty slice of an Arrow column got the result refused](promise-796-empty-arrow-slice.md)
 - [promise-797: A plain view of a mapped array could not be sent](promise-797-view-of-a-mapped-array.md)
 - [wrong-790: An enum whose mix-in computes had another text](wrong-790-enum-text.md)
+- [wrong-850: A package's object that keeps its hash was not found as a key](wrong-850-a-packages-key-kept-its-hash.md)
+- [wrong-875: A returned local dataclass lost attributes](wrong-875-a-local-dataclass-lost-attributes.md)
+- [wrong-852: A split loop got values whose pickles lose state](wrong-852-pieces-got-lossy-pickles.md)
+- [wrong-853: Series that a split loop kept no longer shared their index](wrong-853-kept-series-lost-their-shared-index.md)
+- [wrong-880: A NumPy string lost the NULs at its end](wrong-880-a-numpy-string-lost-its-last-nul.md)
+- [wrong-881: A NumPy `longlong` became an `int64`](wrong-881-a-longlong-became-an-int64.md)
+- [wrong-874: Slices of a mapped file no longer shared their memory](wrong-874-slices-of-a-mapped-file.md)
+- [wrong-891: A field that `__getattr__` gives was missing in a large result](wrong-891-a-field-from-getattr-was-missing.md)
+- [wrong-913: A memmap in a job is no longer mapped (open)](wrong-913-what-a-mapped-file-loses.md)
 
 ## Input was read on a guess
 
@@ -222,6 +233,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [file-694: A backslash in a pattern was refused](file-694-backslashes-in-patterns.md)
 - [file-771: A stale recorded type changed a partition's values](file-771-more-stale-pandas-types.md)
 - [file-776: A pattern with `[[=a=]]` matched no file from Python](file-776-named-letters-in-patterns.md)
+- [file-774: A partition that was cast in Arrow gets its earlier type](file-774-a-partition-cast-in-arrow.md)
 
 ## What might be the last copy was removed, or went unchecked
 
@@ -256,6 +268,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-690: In a folder without locks, a command that woke undid later backups](loss-690-a-folder-without-locks.md)
 - [loss-691: A removal on a full volume took the pages of a backup that then succeeded](loss-691-room-made-from-a-live-backup.md)
 - [loss-770: A command that woke undid backups of 0.4](loss-770-woken-beside-0-4.md)
+- [hang-830: A volume that the first backup of 0.4 filled cannot be cleared](hang-830-a-volume-that-0-4-filled.md)
+- [A range stayed down, though each holder had all its records](hang-a-replica-that-a-newer-one-overlaps.md)
 
 ## Nodes were counted in place of machines
 
@@ -275,6 +289,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-630: The log still lost a write beside an emptied machine](loss-630-an-empty-machine-counted-as-one-loss.md)
 - [hang-640: A copy under way landed on a range's second node in maintenance](hang-640-copy-under-way-lands-in-maintenance.md)
 - [hang-641: A table made during drains rested on two nodes in maintenance](hang-641-new-table-rests-on-maintenance.md)
+- [hang-865: A drain passed for a repair, and gave majorities to nodes in maintenance](hang-865-a-drain-passed-for-a-repair.md)
 
 ## A check did not know of a newer kind of change
 
@@ -348,6 +363,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-480: A large result that had been picked up was lost with its node](promise-480-large-result-not-run-again.md)
 - [hang-650: A job was passed between two full disks](hang-650-between-two-full-disks.md)
 - [hang-655: A drain waited for a result that was picked up while its node was stopped](hang-655-drain-after-a-missed-pick-up.md)
+- [promise-922: A submitted job has no copy while its backup node is paused (open)](promise-922-a-job-without-a-copy.md)
 
 ## A refusal was given for what may have been done
 
@@ -368,6 +384,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-330: A copy of a change that got `Unavailable` could still be made](promise-330-a-copy-after-unavailable.md)
 - [promise-731: A copy of a save that had been stopped was made](promise-731-a-copy-of-a-stopped-save.md)
 - [promise-814: A cancelled save was run again by its client, and made](promise-814-a-cancelled-save-was-retried.md)
+- [promise-823: A cancelled save was made after its node had stopped](promise-823-a-cancelled-save-whose-node-stopped.md)
 
 ## A right or a purge was checked in too few places
 
@@ -401,6 +418,16 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-733: A repeat of a write put erased records back on the disks](hole-733-a-repeat-stored-erased-records.md)
 - [hole-772: Purged records stayed in later backups in two more ways](hole-772-purges-that-a-backup-missed.md)
 - [hole-812: A repeat that a purge overtook inside a node stayed on all disks](hole-812-a-repeat-overtaken-by-a-purge.md)
+- [hole-820: A late repeat lay on the disks for seconds after a purge had returned](hole-820-a-late-repeat-lay-on-purged-disks.md)
+- [hole-821: The log kept an erased key of a late chunk that also had new writes](hole-821-the-log-kept-a-mixed-chunks-keys.md)
+- [hole-822: A repair copied erased records from a node that had not purged yet](hole-822-a-repair-copied-erased-records.md)
+- [hole-824: A repair copies erased records if no purged copy can be had (open)](hole-824-a-last-copy-that-is-not-purged.md)
+- [hole-869: A late repeat's key reached the log among new writes](hole-869-a-repeats-key-among-new-writes.md)
+- [hole-867: Nodes that were slow to answer hid a missed purge](hole-867-slow-nodes-hid-a-missed-purge.md)
+- [hole-866: A half-written segment outlived a purge](hole-866-a-half-written-segment-outlived-a-purge.md)
+- [hang-868: A damaged part of an open load held up all purges on its node](hang-868-a-damaged-part-held-up-all-purges.md)
+- [Light writes kept a stray copy of erased records in an intake file](hole-a-stray-copy-in-an-open-intake-file.md)
+- [hole-901: A stream's stale reader stored purged records again](hole-901-a-stale-stream-reader-stored-purged-records.md)
 
 ## Something had no bound, or one that all users shared
 
@@ -475,6 +502,28 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-801: A load that could never fit ended another user's paused one](hang-801-a-load-ended-a-colleagues.md)
 - [hang-802: A small paused load was abandoned for nothing](hang-802-a-small-load-was-ended-for-nothing.md)
 - [hang-803: A killed load refused new tables](hang-803-a-killed-load-refused-new-tables.md)
+- [hang-804: A paused load can be abandoned in vain](hang-804-a-paused-load-is-abandoned-in-vain.md)
+- [hang-831: Scattered indexes into a table that does not fit take a pass each](hang-831-scattered-indexes-beyond-memory.md)
+- [hang-860: The busiest windows of a table were dropped](hang-860-the-busiest-windows-were-dropped.md)
+- [hang-861: Each inner loop over a short second table took a pass](hang-861-a-pass-for-each-inner-loop.md)
+- [hang-862: Each short slice took a pass](hang-862-a-pass-for-each-short-slice.md)
+- [hang-863: A harmless `__len__` keeps every loop from splitting](hang-863-a-harmless-len-stops-all-splitting.md)
+- [promise-832: Records that were kept for indexes are not given back](promise-832-kept-records-are-not-given-back.md)
+- [hole-834: Many pages at once take a node far past its memory](hole-834-many-pages-at-once.md)
+- [hang-835: A very large killed load keeps out new columns](hang-835-a-large-killed-load-refuses-columns.md)
+- [promise-851: A sent column brought its neighbours, and the job was refused](promise-851-a-column-brought-its-neighbours.md)
+- [hang-876: Reads at a colleague's tag kept the old versions of other tables](hang-876-reads-at-a-tag-kept-other-tables.md)
+- [promise-882: Overlapping views brought their whole base, and the job was refused](promise-882-overlapping-views-brought-their-base.md)
+- [hang-886: A sweep over a short second table ran in the driver](hang-886-a-sweep-over-a-short-table-ran-in-the-driver.md)
+- [promise-887: A few short slices built the whole table](promise-887-a-few-slices-built-the-table.md)
+- [promise-888: A field's default kept a large result from streaming](promise-888-a-default-kept-a-result-from-streaming.md)
+- [promise-892: A parameter of many objects exhausts the job's memory](promise-892-parameters-of-many-objects.md)
+- [hang-870: Merges and catalogs of ten thousand ranges held the event loop](hang-870-merges-and-catalogs-held-the-loop.md)
+- [hang-890: Each loop over a new copy of a short table took a pass](hang-890-a-pass-for-each-copy-of-a-short-table.md)
+- [hang-889: Lookups in each new copy of a table take many passes](hang-889-lookups-in-a-copy-take-many-passes.md)
+- [promise-884: Overlapping views that lie far apart bring the room between them (partly open)](promise-884-views-that-lie-far-apart.md)
+- [hang-917: Each sweep by short slices fetched every window again](hang-917-each-sweep-by-slices-fetched-all-again.md)
+- [hang-918: Searches in a second table of thousands of records take a pass each](hang-918-searches-in-a-second-table-take-a-pass-each.md)
 
 ## A message named the wrong cause
 
@@ -488,6 +537,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A former member was blamed for an outage](bug-a-former-member-was-blamed.md)
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
+- [promise-873: A job whose disk had no room for its page file was told only of the memory limit](promise-873-a-short-page-file-was-not-named.md)
 
 ## Slow was taken for dead, or a wait had no end
 
@@ -531,6 +581,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-741: A slow upload was cut off as soon as it had arrived](hang-741-a-slow-upload-was-cut-off-on-arrival.md)
 - [hang-744: A range could not split while it waited for a drain](hang-744-no-split-while-a-drain-waits.md)
 - [hang-813: Later purges kept a purge from ending while loads overlapped](hang-813-later-purges-and-loads.md)
+- [hang-833: A broker that dies stalls the other brokers' partitions once](hang-833-a-dying-broker-stalls-the-others-once.md)
+- [hang-920: A purge and a repair did not end after several faults (open, not reproduced)](hang-920-a-purge-and-a-repair-did-not-end.md)
+- [hang-921: Purges in quick succession starve a stream whose broker is slow (open)](hang-921-purges-starve-a-stream.md)
 
 ## A test was wrong, or raced
 
@@ -542,6 +595,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - test-6: [What the history check left out](test-6-what-the-history-check-left-out.md)
 - test-7: [Stalls that were the kernel's work for other processes](test-7-a-stall-that-was-the-kernel-s.md)
 - [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
+- [test-893: Two tests took a job to end within a second](test-893-a-slow-job-has-two-events.md)
 
 ## One clock decided
 
@@ -669,6 +723,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-782: `json` gave a table to `default`](wrong-782-json-gave-a-table-to-default.md)
 - [wrong-785: Under groupby, code that the lowering passes over ran out of turn](wrong-785-endings-that-the-lowering-passes-over.md)
 - [wrong-786: A loop that left groupby kept changes for the rest of the group](wrong-786-changes-for-a-group-that-is-left.md)
+- [wrong-885: An object from outside the lowered loop was hashed twice](wrong-885-an-object-from-outside-the-loop-was-hashed-twice.md)
+- [wrong-912: Items were used only after their generator had ended](wrong-912-items-were-used-after-their-generator-ended.md)
+- [wrong-915: An object that was made after a stop was hashed twice](wrong-915-an-object-made-after-a-stop-was-hashed-twice.md)
+- [wrong-916: A format hid a read that changes something](wrong-916-a-format-hid-a-read.md)
+- [wrong-919: A generator's effects on a variance's arithmetic, or on weights, come too early (open)](wrong-919-a-generator-s-effects-on-a-mean.md)
 
 ## Other causes
 
@@ -708,7 +767,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-703: A package seeds itself in C unseen](promise-703-a-package-seeds-itself-in-c.md)
 - [promise-704: The command line gets no environment](promise-704-the-command-line-gets-no-environment.md)
 - [Three leads on rights and erasure that were no bugs](leads-on-rights-and-erasure.md)
+- [Leads on restores, streams and Parquet folders](leads-on-restores-and-streams.md)
 - [promise-716: A negative seed was refused](promise-716-a-negative-seed.md)
 - [hang-745: A driver's own work is lost with its node](hang-745-a-driver-s-own-work-is-lost-with-its-node.md)
 - [promise-743: No backup could be made on an S3 server that refuses conditional puts](promise-743-no-backup-where-conditions-are-refused.md)
 - [promise-798: The command line cannot print a frame](promise-798-run-cannot-print-a-frame.md)
+- [promise-883: A local dataclass is refused for an attribute that its class would make again](promise-883-a-function-in-a-local-dataclass.md)
+- [promise-910: Overlapping views that `__getstate__` makes are refused (open)](promise-910-views-that-pickling-makes.md)
+- [promise-911: Two threads that sent overlapping views could get a `RuntimeError`](promise-911-two-threads-packing-views.md)

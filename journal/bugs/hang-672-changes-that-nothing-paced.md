@@ -9,4 +9,4 @@ So a load's commit no longer does, and nor does taking a right away.
 
 **Cost.** Past a 32nd of the memory, an administrator's change waits for a flush, or for a node that is down to be replaced. 500 tables of 1,001 columns took 4.7 s on 0.4, and about 10 s now, in single runs on a busy machine.
 
-**Tests.** `test_an_administrators_large_changes_wait_too_but_not_a_remedy` and `ChangeAccounts.*`.
+**Tests.** `test_an_administrators_large_changes_wait_too_but_not_a_remedy` and `ChangeAccounts.*`. All four fail once administrators' changes, rights, expiries and tags' tables are not counted.

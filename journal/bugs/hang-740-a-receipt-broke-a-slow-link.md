@@ -6,4 +6,4 @@ Found by an independent tester (a model), with writes of 2 MB and 30 KB in both 
 
 **Fix.** The reader tells a receipt by its header alone. The wire is as it was, and nothing costs more.
 
-**Test.** `Frames.SignalsMayComeBetweenAnyFramesOfAnyLane`.
+**Test.** `Frames.SignalsMayComeBetweenAnyFramesOfAnyLane`. With a receipt checked as a part of the message again, it fails with "a frame does not fit its message".

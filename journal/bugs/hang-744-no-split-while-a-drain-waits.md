@@ -9,4 +9,4 @@ The first guess, that the copies used up the slots for actions, was wrong: they 
 
 **Cost.** A drain may have more and smaller ranges to move.
 
-**Test.** `Plan.ARangeThatWaitsToMoveSplitsUnlessItLacksACopy`.
+**Test.** `Plan.ARangeThatWaitsToMoveSplitsUnlessItLacksACopy`. With the fix undone it fails: no range of the draining node splits.

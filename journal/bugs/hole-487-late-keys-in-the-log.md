@@ -6,7 +6,7 @@ Found by a model, by reading. The docs had it as a limit.
 
 **Fix.** The state machine tells its node of each chunk whose records it did not take. If that was sent before the last purge, the node purges again, which rewrites its log.
 
-**Left.** A chunk that also has new writes stays in the state until it is trimmed, so the rewritten log may still have its bounds.
+**Left.** A chunk that also has new writes: see hole-821.
 
 **Cost.** One more pass of the purge on each member.
 

@@ -9,4 +9,4 @@ The time grows with the bytes, or small requests could keep a large write from e
 
 **Cost.** While memory is short, a slow request can be disconnected for another user's, and must be sent again.
 
-**Test.** `test_requests_that_wait_give_up_their_memory`.
+**Test.** `test_requests_that_wait_give_up_their_memory`. With the eviction undone, both cases with a purge fail at the write.

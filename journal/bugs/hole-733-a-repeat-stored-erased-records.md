@@ -7,7 +7,7 @@ The node wakes and stores the page on all holders. Whether the tester's case was
 
 **Fix.** A node that may have been away hears from the log before it takes a write. Before each try at storing, it asks the log about a batch that was first tried before its table's last purge, and about the load of any page for a purged table. A repeat is answered without storing it.
 
-**What is left.** A chunk that was already crossing between nodes is stored, and those nodes purge again. A copy of a write that never committed, or that the log has forgotten, is stored like a new one.
+**What is left.** For a chunk that was already crossing between nodes, see hole-820. A copy of a write that never committed, or that the log has forgotten, is stored like a new one.
 
 **Test.** `tests/system/test_purge_strays.py`.
 

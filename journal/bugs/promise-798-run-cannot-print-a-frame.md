@@ -6,6 +6,7 @@
 
 **Cause.** By reading: pandas asks for the terminal's size, which only the Python client sends.
 
-**Fix.** Open. None was tried, for lack of time.
+**Fix.** Open, and none was built. The driver could tell pandas 80 by 24, as CPython does without a terminal. But at a terminal, a job that returns a frame's text would then get another answer than CPython's, where it is now refused.
+So the command line has to send its terminal's size, which is a new part of a job's request.
 
 **Test.** `test_its_frame_is_printed` is an expected failure.

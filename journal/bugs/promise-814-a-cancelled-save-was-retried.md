@@ -8,4 +8,4 @@ Found by an independent tester (a model). A save was cancelled while its node co
 
 **Test.** `test_stopped_saves.py`: `test_a_save_that_is_cancelled_while_the_log_is_away_is_not_sent_elsewhere`.
 
-**Cost.** Its client waits until the log is back, or for its timeout. If the node stops meanwhile, the client still tries another.
+**Cost.** Its client waits until the log is back, or for its timeout. If the node stops meanwhile, the client still tries another: see promise-823.

@@ -24,6 +24,8 @@ def plain(value: Any) -> Any:
     """A NumPy number as Python's."""
     is_numpy_scalar = type(value).__module__ == "numpy" and getattr(value, "ndim", None) == 0
     is_numpy_scalar = is_numpy_scalar and hasattr(value, "dtype")  # And no dtype itself.
+    if is_numpy_scalar and isinstance(value, str) and value.endswith("\0"):
+        return value  # Its item would lack the NUL, and a `str` would show it where this does not.
     return value.item() if is_numpy_scalar and value.dtype.kind in "biufU" else value
 
 

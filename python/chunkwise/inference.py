@@ -1,6 +1,7 @@
 """The columns for a new table, from a DataFrame, an Arrow table, Parquet files or dicts."""
 
 import itertools
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime
 from decimal import Decimal
@@ -11,7 +12,7 @@ from .batches import ARROW_TYPES, is_arrow, is_frame, with_frame_index
 from .columns import plain
 from .errors import InvalidInput
 from .parquet import ParquetFiles
-from .partitions import is_missing, kinds_of
+from .partitions import is_missing, kinds_of, rival_of
 
 _BY_CLASS = {
     bool: "bool",
@@ -83,13 +84,22 @@ def _of_parquet(files: ParquetFiles, chosen: Mapping[str, str]) -> dict[str, Gue
     partitions = files.partitions()
     for name in dict.fromkeys(name for partition in partitions for name in partition):
         values = {partition.get(name) for partition in partitions}
-        kind = chosen.get(name) or _one_kind(kinds_of([each for each in values if each]))
+        named = [each for each in values if each]
+        kind = chosen.get(name) or _one_kind(kinds_of(named))
         if kind is None and name not in guesses:
             raise InvalidInput(
                 f"the folders' names do not show the type of column {name!r}; give it, as in "
                 f"types={ {name: 'float'} }, 'int?', 'decimal', or 'str' to keep them as written"
             )
-        guesses.setdefault(name, (kind, any(is_missing(each, kind or "") for each in values)))
+        missing = any(is_missing(each, kind or "") for each in values)
+        if kind and name not in {*chosen, *guesses} and (rival := rival_of(kind, named)):
+            print(
+                f"note: column {name!r} is {kind}, as pandas recorded, but its folders' names look "
+                f"like {rival}; if it was cast in Arrow, load it into a new table with "
+                f"types={ {name: rival + '?' * missing} }",
+                file=sys.stderr,
+            )
+        guesses.setdefault(name, (kind, missing))
     return guesses
 
 

@@ -128,6 +128,17 @@ def kinds_of(values: Collection[Partition]) -> set[str | None]:
     return {"str" if are_versions else None}
 
 
+def rival_of(kind: str, values: Collection[Partition]) -> str | None:
+    """Another type than the recorded `kind` that the names look like. A cast to it in Arrow leaves
+    no trace in the files."""
+    if any(each.text in _MARKERS for each in values):
+        return None
+    (look,) = kinds_of([each._replace(kind=None) for each in values])
+    if look is None:  # Fractions.
+        return "float" if kind in ("str", "bytes") else None
+    return None if look in (kind, "str") else look
+
+
 def is_missing(value: Partition | None, declared: str) -> bool:
     if value is None or value.text is None:
         return True

@@ -120,6 +120,7 @@ _STAND_INS = {
     ("dataclasses", "make_dataclass"): _dataclass,
     ("functools", "partial"): _factory,
     ("copy", "deepcopy"): copy.deepcopy,
+    ("re", "compile"): re.compile,
     ("_chunkwise", "Record"): Record,  # For a dict that was made from a record.
     ("_operator", "or_"): operator.or_,  # For a Flag.
     ("_operator", "getitem"): _only_item,  # For a large collection in an attribute.

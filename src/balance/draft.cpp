@@ -251,14 +251,25 @@ bool Draft::is_full() const {
   return action_count_ >= kMaxActions || commands_left_ == 0;
 }
 
+// Being absent from `whole` proves nothing: reports lag, and a new leader begins with none.
+bool Draft::has_lost_a_copy(const DraftRange& range) const {
+  return range.holders.size() < layout_.copies() || !range.condition->broken.empty() ||
+         std::ranges::any_of(
+             range.holders,
+             [&](NodeId node) {
+               return condition(node).health >= Health::kLost || condition(node).disk_failing;
+             });
+}
+
 bool Draft::add(DraftTable& table, DraftRange& range, Action action) {
   const auto is_out = [&](NodeId node) { return layout_.in_maintenance().contains(node); };
   const auto drops_a_sound_copy = [&](const Swap& swap) {
     return has(range.condition->whole, swap.removed) && !condition(swap.removed).disk_failing;
   };
+  action.repairs = has_lost_a_copy(range);
   // Nodes in maintenance may all stop at any moment, so only a repair may count on a second.
   const bool risks_majority =
-      (range.condition->whole.size() == range.holders.size() ||
+      (!action.repairs || range.condition->whole.size() == range.holders.size() ||
        std::ranges::any_of(action.swaps, drops_a_sound_copy)) &&
       std::ranges::count_if(holders_after(range.holders, {.swaps = action.swaps}), is_out) > 1;
   auto is_blocked = [&](const Swap& swap) {

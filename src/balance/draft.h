@@ -101,6 +101,7 @@ class Draft {
   void add_pools();
   void add_table(const TableInfo& info, const std::map<RangeId, const Action*>& running);
   void count(const Action& action);
+  bool has_lost_a_copy(const DraftRange& range) const;
 
   const Layout& layout_;
   const Survey& survey_;

@@ -19,7 +19,7 @@ constexpr uint32_t kTailSlivers = 16;
 Task<> Executor::run(Action& action) {
   if (action.split) action.range = co_await split(action.range, *action.split);
   for (const Swap& step : action.swaps) {
-    action.range = co_await swap(action.range, step);
+    action.range = co_await swap(action.range, step, action.repairs);
   }
   if (action.merge_with) co_await merge(action.range, *action.merge_with);
 }
@@ -86,7 +86,7 @@ Task<ReplicaTicket> Executor::copy(RangeVersion range, NodeId target) {
   }
 }
 
-Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap) {
+Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap, bool repairs) {
   MoveRange move{range.id, range.version};
   if (swap.added) move.added.push_back(co_await copy(range, swap.added));
   if (swap.removed) move.removed.push_back(swap.removed);
@@ -109,8 +109,9 @@ Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap) {
   }
   // A maintenance may also have begun meanwhile. Only a repair may count on a second such holder.
   const auto is_sound = [&](NodeId id) {
-    return is_up(id) && store_.census().holds(node(id), range.id) &&
-           !store_.census().is_failing(node(id));
+    if (store_.census().is_failing(node(id))) return false;
+    if (repairs) return is_up(id) && store_.census().holds(node(id), range.id);
+    return observer_.health(node(id), store_.census(), env_.now()) < Health::kLost;
   };
   const auto stays_in_maintenance = [&](NodeId id) {
     return node(id).maintenance && std::ranges::count(move.removed, id) == 0;

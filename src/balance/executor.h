@@ -25,7 +25,7 @@ class Executor {
   // Returns the last of the parts.
   Task<RangeVersion> split(RangeVersion range, Split split);
   Task<std::vector<Key>> ask_for_cuts(RangeId range, NodeId advisor, uint32_t parts);
-  Task<RangeVersion> swap(RangeVersion range, Swap swap);
+  Task<RangeVersion> swap(RangeVersion range, Swap swap, bool repairs);
   Task<ReplicaTicket> copy(RangeVersion range, NodeId target);
   Task<> merge(RangeVersion one, RangeVersion other);
 

@@ -70,8 +70,13 @@ class Chooser {
     const bool parts_are_better =
         entry.mixed && (group == kUnheld || entry.cheapest < entry.cost || entry.cost > too_big_);
     if (entry.part_count > 0 && !kept && (!whole || only_wraps || parts_are_better)) {
-      for (const Entry& part : catalog_.parts(entry)) {
-        visit(part, needed, group);
+      const std::span<const Entry> parts = catalog_.parts(entry);
+      auto part = std::ranges::partition_point(parts, [&](const Entry& each) {
+        return each.keys.end && *each.keys.end <= needed.front().begin;
+      });
+      const std::optional<Key>& end = needed.back().end;
+      for (; part != parts.end() && (!end || part->keys.begin < *end); ++part) {
+        visit(*part, needed, group);
       }
       return;
     }

@@ -198,16 +198,18 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
     return std::pair(view_.is_suspect(peer), node != nullptr && view_.is_spared(*node));
   });
   std::ranges::copy(host_.offers_of(range.id), std::inserter(peers, peers.begin()));
+  std::ranges::reverse(peers);
+  std::deque<Source> left = sources(range.table, peers);
   std::string failure = "it has no other holder";
   for (KeySet gaps; !(gaps = host_.missing(range.table, range.keys)).empty();) {
     const Epoch oldest =
         view_.layout().require_range(range.id, range.version).oldest_replica(view_.trim());
-    if (peers.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
-    auto copied = co_await attempt(
-        copy_from(view_.address_of(peers.back()), {range.table, gaps.intervals().front(), oldest}));
+    if (left.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
+    auto copied =
+        co_await attempt(copy_from(left.front(), {range.table, gaps.intervals().front(), oldest}));
     host_.reconcile(range.table, range.keys);
     if (!copied) failure = copied.error().what();
-    if (!copied || host_.missing(range.table, range.keys) == gaps) peers.pop_back();
+    if (!copied || host_.missing(range.table, range.keys) == gaps) left.pop_front();
   }
 }
 
@@ -233,20 +235,40 @@ Task<> ReplicaCopier::rescue(ReplicaPtr blocked) {
   const Range& range = view_.layout().range_at(request.table, request.keys.begin);
   std::vector<NodeId> peers = range.nodes();
   std::ranges::copy(host_.offers_of(range.id), std::back_inserter(peers));
-  for (const NodeId peer : peers) {
-    if (peer == view_.self() || view_.is_suspect(peer)) continue;
-    if (!co_await attempt(copy_from(view_.address_of(peer), request))) continue;
+  for (const Source source : sources(request.table, peers)) {
+    if (source.peer == view_.self() || view_.is_suspect(source.peer)) continue;
+    if (!co_await attempt(copy_from(source, request))) continue;
     CW_PROBE("cluster.replica_rescued");
     host_.reconcile(request.table, request.keys);
     co_return;
   }
 }
 
-Task<> ReplicaCopier::copy_from(Address peer, OpenCopy request) {
+// A peer that missed a purge still has the erased records. It may also have the last copy.
+std::deque<ReplicaCopier::Source> ReplicaCopier::sources(TableId table,
+                                                         std::span<const NodeId> peers) const {
+  const TableInfo* info = view_.layout().table(table);
+  std::deque<Source> all;
+  for (const NodeId peer : peers) {
+    if (info != nullptr && info->last_purge.epoch && !view_.is_suspect(peer))
+      all.push_back({peer, /*only_if_purged=*/true});
+  }
+  for (const NodeId peer : peers) {
+    all.push_back({peer});
+  }
+  return all;
+}
+
+Task<> ReplicaCopier::copy_from(Source source, OpenCopy request) {
+  const Address peer = view_.address_of(source.peer);
   auto [id, state, history, layout] = co_await env_.rpc().call(peer, request, 2s);
   co_await log_.follow(history);
   // Otherwise this node might read the copy at a tag that the peer knows to have gone.
   if (view_.epoch() < layout) co_await with_timeout(kReadTimeout, view_.reach(layout));
+  if (source.only_if_purged && !store_.is_purged(state)) {
+    env_.rpc().notify(peer, CloseCopy{id});
+    throw Error(ErrorCode::kStale, "{} has yet to purge its copy", peer);
+  }
   state.label.keys = state.label.keys.intersect(request.keys);
   auto fetch = [this, peer, id](size_t layer, uint64_t offset, uint64_t size) -> Task<Bytes> {
     Bytes piece = co_await env_.rpc().call(peer, ReadCopy{id, layer, offset, size}, kReadTimeout);

@@ -24,6 +24,10 @@ class ReplicaCopier {
     ReplicaState state;
     Time last_read;
   };
+  struct Source {
+    NodeId peer;
+    bool only_if_purged = false;
+  };
 
   Task<ReplicaTicket> prepare(PrepareReplica request);
   Task<> seal(TableId table, KeyInterval keys);
@@ -34,7 +38,9 @@ class ReplicaCopier {
   Task<> fill_gaps(Range range);
   Task<> rescue_forever();
   Task<> rescue(ReplicaPtr blocked);
-  Task<> copy_from(Address peer, OpenCopy request);
+  // Both are in the order in which to try them.
+  std::deque<Source> sources(TableId table, std::span<const NodeId> peers) const;
+  Task<> copy_from(Source source, OpenCopy request);
 
   OpenedCopy on_open(const OpenCopy& request);
   Bytes on_read(const ReadCopy& request);

@@ -10,6 +10,8 @@ namespace {
 
 // One takes about 10 µs.
 constexpr size_t kRangesInOneTurn = 1024;
+// One takes about 100 µs, as it seals what both have in memory.
+constexpr size_t kMergesInOneTurn = 48;
 // A request takes many turns, and must not wait for one of those in each.
 constexpr Duration kPauseInSettling = 30ms;
 
@@ -117,6 +119,7 @@ void ReplicaHost::reconcile(TableId table, const KeyInterval& keys) {
 void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
   const Layout& layout = view_.layout();
   if (std::exchange(tables_changed_, false)) follow_tables();
+  merges_left_ = kMergesInOneTurn;
   Candidates candidates;
   TableKeys::Intervals intervals;
   for (const Range* range : ranges) {
@@ -296,11 +299,12 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates,
   std::ranges::sort(candidates, std::greater(), &Replica::complete);
   const Epoch oldest = range.oldest_replica(view_.trim());
   for (ReplicaPtr& replica : candidates) {
-    if (!replica->damaged() && replica->complete() >= oldest &&
-        replicas_in(range.table, replica->keys()).empty()) {
+    if (replica->damaged() || replica->complete() < oldest) {
+      spare.push_back(std::move(replica));
+    } else if (replicas_in(range.table, replica->keys()).empty()) {
       use(std::move(replica), range);
     } else {
-      spare.push_back(std::move(replica));
+      use_in_gaps(std::move(replica), range, spare);
     }
   }
 
@@ -310,6 +314,24 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates,
     return;
   }
   merge_neighbours(range);
+}
+
+// A newer replica has some of its keys. It may be the last copy of the others.
+void ReplicaHost::use_in_gaps(ReplicaPtr replica, const Range& range,
+                              std::vector<ReplicaPtr>& spare) {
+  const KeySet gaps = missing(range.table, replica->keys());
+  for (const KeyInterval& gap : gaps.intervals()) {
+    CW_PROBE("cluster.replica_used_in_part");
+    if (replica->keys().begin < gap.begin) {
+      std::tie(spare.emplace_back(), replica) =
+          store_.split(replica, gap.begin, range.id, range.id);
+    }
+    if (replica->keys() == gap) return use(std::move(replica), range);
+    ReplicaPtr part;
+    std::tie(part, replica) = store_.split(replica, *gap.end, range.id, range.id);
+    use(std::move(part), range);
+  }
+  spare.push_back(std::move(replica));
 }
 
 // What looks like damage may pass, and it may then be the last copy.
@@ -387,6 +409,12 @@ void ReplicaHost::merge_neighbours(const Range& range) {
       left = right;
       continue;
     }
+    if (merges_left_ == 0) {
+      CW_PROBE("cluster.merge_put_off");
+      unsettled_.insert(range.id);
+      return more_to_settle_.notify();
+    }
+    --merges_left_;
     CW_PROBE("cluster.replica_merged");
     take_out_of_use(*right);
     left = store_.merge(left, right, range.id);

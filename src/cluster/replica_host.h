@@ -136,6 +136,7 @@ class ReplicaHost {
   void follow_tables();
   void settle(const Range& range, std::vector<ReplicaPtr> candidates,
               std::vector<ReplicaPtr>& spare);
+  void use_in_gaps(ReplicaPtr replica, const Range& range, std::vector<ReplicaPtr>& spare);
   void drop_if_replaced(const ReplicaPtr& spare);
   void drop_emptied(const Range& range, std::vector<ReplicaPtr>& replicas);
   void create_empty(const Range& range);
@@ -190,6 +191,7 @@ class ReplicaHost {
   absl::btree_set<RangeId> unsettled_;  // To be looked at.
   absl::btree_set<RangeId> awaiting_;   // Likewise, once their replicas may have caught up.
   Signal more_to_settle_;
+  size_t merges_left_ = 0;  // To the present reconcile. Unmerged replicas serve as well.
   bool tables_changed_ = false;
   bool tables_removed_ = false;
   bool disk_failing_ = false;

@@ -1,4 +1,6 @@
 // Finding the replicas in use, applying deliveries to them, and reporting how far they have come.
+#include <absl/container/flat_hash_map.h>
+
 #include "cluster/replica_host.h"
 
 namespace chunkwise {
@@ -66,11 +68,17 @@ std::vector<ReplicaPtr> ReplicaHost::touched_by(TableId table, const Change& cha
   }
   const WriteBatch& batch = *std::get<std::shared_ptr<const WriteBatch>>(change.content);
   std::vector<ReplicaPtr> found;
-  for (size_t row = 0; row < batch.size();) {
-    const auto at = first_from(table, {Bytes(batch.key(row))});
+  auto at = in_use_.end();
+  for (size_t row = 0; row < batch.size(); ++at) {
+    const Key key{Bytes(batch.key(row))};
+    // A write to thousands mostly goes on with the next one.
+    if (at == in_use_.end() || at->first.first != table ||
+        !at->second.replica->keys().contains(key)) {
+      at = first_from(table, key);
+    }
     if (at == in_use_.end() || at->first.first != table) break;
     const KeyInterval& keys = at->second.replica->keys();
-    if (batch.overlaps(keys)) found.push_back(at->second.replica);
+    if (keys.contains(key) || batch.overlaps(keys)) found.push_back(at->second.replica);
     row = keys.end ? batch.lower_bound(*keys.end) : batch.size();
   }
   return found;
@@ -131,7 +139,7 @@ ReplicaHost::Position ReplicaHost::lagging(
 void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
                         const std::map<TableId, std::vector<Change>>& changes,
                         std::span<const Gap> gaps) {
-  std::map<const Replica*, std::vector<Change>> dealt;
+  absl::flat_hash_map<const Replica*, std::vector<Change>> dealt;
   for (const auto& [table, all] : changes) {
     for (const Change& change : all) {
       for (const ReplicaPtr& replica : touched_by(table, change)) {

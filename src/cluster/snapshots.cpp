@@ -39,7 +39,8 @@ Task<Snapshot> Snapshots::latest(Time deadline, std::string user, Time asked) {
   co_return snapshot;
 }
 
-Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string user, std::string table) {
+Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string user, std::string table,
+                             AskedBy asked_by) {
   const Stamp stamp = co_await log_.read_index(deadline);
   if (epoch > stamp.epoch) {
     throw Error(ErrorCode::kInvalidInput, "there is no snapshot {} yet; the newest is {}", epoch,
@@ -73,8 +74,8 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline, std::string user, std::
       if (!is_tagged()) snapshot.pin = co_await lease(snapshot, id(), deadline);
     }
   }
-  // The tag may be that of someone who reads fewer tables.
-  while (is_tagged()) {
+  // The tag may be that of someone who reads fewer tables. Its name stands for those alone.
+  while (asked_by == AskedBy::kNumber && is_tagged()) {
     const TableId other = find_untagged_table(view_, snapshot);
     if (!other) break;
     Result<> kept = co_await attempt(add_lease(snapshot, other, deadline));

@@ -20,6 +20,8 @@ struct Snapshot {
   std::string user;  // It is kept of the tables that they may read. With none, of all.
 };
 
+enum class AskedBy : uint8_t { kNumber, kTag };
+
 class Snapshots {
  public:
   Snapshots(Env& env, LogClient& log, LogMember& member, ClusterClient& client,
@@ -32,7 +34,8 @@ class Snapshots {
   // never one that a lone voter's learner lacks, so it is before `epoch` if that has just stalled.
   Task<Stamp> stamp_for_client(Epoch epoch, Time deadline);
   // Throws kSnapshotExpired, or kInvalidInput for an epoch that the log has not reached.
-  Task<Snapshot> at(Epoch epoch, Time deadline, std::string user = {}, std::string table = {});
+  Task<Snapshot> at(Epoch epoch, Time deadline, std::string user = {}, std::string table = {},
+                    AskedBy asked_by = AskedBy::kNumber);
   // For a reader of further tables, which the tag that `at` relied on may not keep.
   Task<> extend_to(std::span<const TableId> tables, Snapshot& snapshot, Time deadline);
   // Keeps the table's later versions too, as a tag does not. Throws kSnapshotExpired.

@@ -246,6 +246,7 @@ void ClusterState::on_stray_chunk(std::function<void(Epoch)> listener) {
 }
 
 void ClusterState::note_stray(const ChunkInfo& chunk) {
+  if (chunk.bounds.empty()) return;
   least_stray_expiry_ = std::min(least_stray_expiry_, chunk.expiry);
   if (stray_listener_) stray_listener_(chunk.expiry);
 }

@@ -118,7 +118,7 @@ using Question = std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNe
 class ClusterState final : public StateMachine {
  public:
   std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) override;
-  void check(std::string_view command) const override;
+  void vet(Bytes& command) const override;
   Bytes query(std::string_view question) const override;
   Bytes save() const override;
   void restore(Stamp stamp, std::string_view saved) override;
@@ -236,6 +236,15 @@ class ClusterState final : public StateMachine {
   // Those that were removed by `floor` and that no lease names, by when they were removed.
   std::vector<std::string> unused_tags(Epoch floor) const;
   void change_layout(LayoutChange change);
+  // Throws if this build cannot read it.
+  void check(std::string_view command) const;
+  // The same, and whether it has taken out the keys of records that cannot be taken.
+  bool strip_if_stray(Bytes& command) const;
+  bool is_stray(const CommitChunk& commit) const;
+  bool is_stray(const StagePage& stage) const;
+  // Whether it has widened the bounds of a repeated batch's table, as that has been purged.
+  bool blur_repeats(CommitChunk& commit) const;
+  bool is_repeat(const BatchInfo& batch) const;
   void note_stray(const ChunkInfo& chunk);
   bool is_too_late(const ChunkInfo& chunk) const;
   BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool is_patient,

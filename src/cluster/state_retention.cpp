@@ -1,5 +1,5 @@
-// What keeps old records: leases, removed tags that still have readers, and the loads and drafts
-// that a purge waits for.
+// What keeps old records: leases, removed tags that still have readers, the loads and drafts
+// that a purge waits for, and late commands that name erased keys.
 #include "cluster/state.h"
 
 namespace chunkwise {
@@ -150,6 +150,74 @@ AskUnpurgedLoads::Answer ClusterState::answer(const AskUnpurgedLoads& /*ask*/) c
       hold_up_from(table.created, namesake->id, tables);
   }
   return tables;
+}
+
+void ClusterState::vet(Bytes& command) const {
+  strip_if_stray(command);
+}
+
+// Its keys may have been erased while it was on its way, and every member would write them down.
+// It still goes into the log, which gives it the answer that it would have had.
+bool ClusterState::strip_if_stray(Bytes& command) const {
+  Command decoded = decode_command(command);
+  bool is_stripped = false;
+  const auto strip = [&](ChunkInfo& chunk) {
+    if (!layout_.last_purge()) return;
+    chunk.bounds.clear();
+    chunk.expiry = {};  // So it cannot commit, whatever comes first.
+    is_stripped = true;
+  };
+  auto* commit = std::get_if<CommitChunk>(&decoded);
+  if (auto* patient = std::get_if<UnlessHeld>(&decoded))
+    commit = std::get_if<CommitChunk>(&patient->commit);
+  if (commit != nullptr) {
+    if (is_stray(*commit)) {
+      strip(commit->chunk);
+    } else {
+      is_stripped = blur_repeats(*commit);
+    }
+  } else if (auto* stage = std::get_if<StagePage>(&decoded)) {
+    if (is_stray(*stage)) std::ranges::for_each(stage->parts, strip);
+  } else if (auto* make = std::get_if<MakeChange>(&decoded)) {
+    is_stripped = !make->command.empty() && strip_if_stray(make->command);
+  } else if (auto* bounded = std::get_if<WithinRoom>(&decoded)) {
+    is_stripped = !bounded->command.empty() && strip_if_stray(bounded->command);
+  }
+  if (is_stripped) command = encode_command(decoded);
+  return is_stripped;
+}
+
+// The chunk's new writes still commit. Any bounds around their keys will do for that, and those of
+// whole ranges name only keys that the log has anyway.
+bool ClusterState::blur_repeats(CommitChunk& commit) const {
+  bool is_blurred = false;
+  for (auto& [id, bounds] : commit.chunk.bounds) {
+    const TableInfo* table = layout_.table(id);
+    if (!(table != nullptr ? table->last_purge.epoch : layout_.last_purge())) continue;
+    const auto repeats = [&](const BatchInfo& batch) {
+      return batch.table == id && is_repeat(batch);
+    };
+    if (std::ranges::none_of(commit.batches, repeats)) continue;
+    const std::vector<const Range*> ranges = layout_.ranges_in(id, bounds);
+    bounds = ranges.empty() ? KeyInterval() : ranges.front()->keys.hull(ranges.back()->keys);
+    is_blurred = true;
+  }
+  return is_blurred;
+}
+
+bool ClusterState::is_repeat(const BatchInfo& batch) const {
+  return writes_.writers.recall(batch.id, shares_by_user_ ? batch.user : "").has_value();
+}
+
+bool ClusterState::is_stray(const CommitChunk& commit) const {
+  const auto repeats = [&](const BatchInfo& batch) { return is_repeat(batch); };
+  return is_too_late(commit.chunk) || std::ranges::all_of(commit.batches, repeats);
+}
+
+bool ClusterState::is_stray(const StagePage& stage) const {
+  const auto load = writes_.loads.all().find(stage.load);
+  return (load != writes_.loads.all().end() && load->second.closed) ||
+         std::ranges::any_of(stage.parts, [&](const ChunkInfo& part) { return is_too_late(part); });
 }
 
 }  // namespace chunkwise

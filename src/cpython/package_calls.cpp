@@ -165,6 +165,14 @@ bool is_as_inferred(const Step& step, std::span<PyObject* const> arguments, PyOb
   }
 }
 
+Value plain_of_number(py::handle number) {
+  if (PyFloat_Check(number.ptr())) return Value::real(PyFloat_AS_DOUBLE(number.ptr()));
+  // A text's `item` drops the NULs at its end.
+  if (PyUnicode_Check(number.ptr()))
+    return scalar_to_value(checked(PyUnicode_FromObject(number.ptr())));
+  return scalar_to_value(number.attr("item")());
+}
+
 // An error would be lost in a package's callback.
 void leave_to_driver() {
   if (!spoil_package_step() && stop_piece_at_work()) throw py::error_already_set();
@@ -207,8 +215,7 @@ Value package_to_value(py::handle object) {
   if (is_reading_variables && !may_use_packages()) throw refusal(" under changed settings");
   state.has_values = true;
   if (is_numpy_number(object)) {
-    const Value plain = PyFloat_Check(object.ptr()) ? Value::real(PyFloat_AS_DOUBLE(object.ptr()))
-                                                    : scalar_to_value(object.attr("item")());
+    const Value plain = plain_of_number(object);
     if (!plain.bound()) throw refusal();
     return Value::of_text(
         Kind::kBuilt, state.number_types[py::type::handle_of(object)].cast<std::string>(), {plain});

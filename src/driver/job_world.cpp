@@ -26,6 +26,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/hooks/versioned_sum.h"
 #include "frontend/interrupt.h"
+#include "frontend/memory_alarm.h"
 #include "frontend/source/scopes.h"
 
 namespace chunkwise {
@@ -211,6 +212,7 @@ py::dict JobWorld::parameters(const py::dict& globals) const {
   try {
     const py::bytes text(request_.parameters);
     if (request_.parameters.empty() || request_.parameters == "{}") return {};
+    const MemoryUse use("its parameters are being read");
     given = request_.parameter_format == ParameterFormat::kPython
                 ? library_object("builtins.eval")(text, globals)
                 : library_object("json.loads")(text);

@@ -65,7 +65,13 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
                       .user = user,
                       .origin = origin,
                       .may_delete = kind == WriteKind::kDelete};
-    for (StoredChunk& part : co_await store_page(load, table, sorted, deadline)) {
+    auto stored = co_await attempt(store_page(load, table, sorted, deadline));
+    if (!stored && stored.error().code() == ErrorCode::kStale) {
+      if (env_.now() >= deadline) throw Error(ErrorCode::kUnavailable, "{}", stored.error().what());
+      co_await client_.refresh(deadline);  // So that the next try knows of the purge.
+      continue;
+    }
+    for (StoredChunk& part : stored.take()) {
       command.parts.push_back(std::move(part.info));
       command.witnesses.push_back(std::move(part.witnesses));
     }
@@ -177,6 +183,7 @@ Task<StoredChunk> BulkLoader::store_part(LoadId load, Intake::Clearance cleared,
       Haste::kJob);
   part.info.id = ChunkId{env_.random().nonzero()};
   part.info.expiry = intake_.expiry(cleared);
+  part.cleared = view_.epoch();
   if (intake_.is_purged_since(cleared, table.id)) co_await require_open(load, table.id, deadline);
 
   // A spare node's copy would only have to be fetched again, so spares are only for a range

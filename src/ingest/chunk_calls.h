@@ -59,7 +59,8 @@ inline bool takes_whole_chunks(const Layout& layout) {
   return layout.nodes().size() <= 3 * kCopies;
 }
 
-// Answered once the chunk is synced.
+// Answered once the chunk is synced. Throws kStale, having stored nothing, if a purge of one of its
+// tables that the sender had not seen may have returned.
 struct StoreChunk {
   static constexpr std::string_view kMethod = "ingest.store_chunk";
   static constexpr bool kCarriesData = true;
@@ -67,8 +68,9 @@ struct StoreChunk {
 
   ChunkInfo info;
   Bytes bytes;
+  Epoch cleared{UINT64_MAX};  // It repeats nothing that the purges until then have erased.
 
-  CW_FIELDS(info, bytes)
+  CW_FIELDS(info, bytes, cleared)
 };
 
 // Encodes `batches` as the chunk that `info` names, and fills in its size, checksum and bounds.

@@ -300,6 +300,12 @@ std::map<ChunkId, Epoch> ChunkFiles::unclaimed(Time time) const {
   return found;
 }
 
+// Its file takes no more, or a trickle of writes would keep its bytes there until the file is full.
+void ChunkFiles::release(ChunkId id) {
+  const auto released = places_.extract(id);
+  newest_is_closed_ |= released && released.mapped().file == newest_file_;
+}
+
 void ChunkFiles::park(ChunkId id) {
   if (auto found = places_.find(id); found != places_.end()) found->second.expiry = kLastEpoch;
 }
@@ -318,7 +324,7 @@ std::set<ChunkId> ChunkFiles::past_use(Epoch trim) const {
 Task<> ChunkFiles::drop(const std::set<ChunkId>& chunks, Epoch trim) {
   for (const ChunkId id : chunks) {
     auto found = places_.find(id);
-    if (found != places_.end() && found->second.expiry != kLastEpoch) places_.erase(found);
+    if (found != places_.end() && found->second.expiry != kLastEpoch) release(id);
   }
   std::erase_if(commits_, [&](const auto& entry) { return entry.second <= trim; });
   std::set<uint64_t> unused = files_;

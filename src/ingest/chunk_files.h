@@ -42,7 +42,7 @@ class ChunkFiles {
   std::vector<ChunkId> take_found_parked() { return std::exchange(found_parked_, {}); }
   // The chunks that were here before `time` and whose commit it has not heard of, with expiries.
   std::map<ChunkId, Epoch> unclaimed(Time time) const;
-  void release(ChunkId id) { places_.erase(id); }
+  void release(ChunkId id);
   // Treats an ordinary chunk as a parked one, until the next start.
   void park(ChunkId id);
   std::set<ChunkId> past_use(Epoch trim) const;

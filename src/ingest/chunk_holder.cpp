@@ -35,6 +35,7 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
       service_(env.rpc()) {
   note_found_parts();
   service_.serve<StoreChunk>([this, &offers](StoreChunk request) -> Task<Incarnation> {
+    require_cleared(request);
     offers.make(request.info, request.bytes);
     co_await this->store(std::move(request.info), std::move(request.bytes));
     co_return view_.incarnation();
@@ -102,6 +103,16 @@ Epoch ChunkHolder::sent_at(Epoch expiry) const {
 }
 
 // It may have lain in a socket, or with a paused sender, while its records were erased.
+void ChunkHolder::require_cleared(const StoreChunk& chunk) const {
+  if (chunk.cleared >= view_.trim()) return;  // No purge returns before the trim has passed it.
+  const Layout& layout = view_.layout();
+  for (const TableId id : chunk.info.bounds | std::views::keys) {
+    const TableInfo* table = layout.table(id);
+    if ((table != nullptr ? table->last_purge.epoch : layout.last_purge()) > chunk.cleared)
+      throw Error(ErrorCode::kStale, "a purge overtook the write");
+  }
+}
+
 void ChunkHolder::note_if_late(Epoch expiry) {
   const Epoch sent = sent_at(expiry);
   if (!is_late(sent)) return;

@@ -71,6 +71,7 @@ class ChunkHolder {
 
   Part found_part(bool is_committed) const;
   void note_found_parts();
+  void require_cleared(const StoreChunk& chunk) const;
   Epoch sent_at(Epoch expiry) const;
   bool is_late(Epoch sent_at) const { return sent_at < view_.layout().last_purge(); }
   bool has_trimmed_found_files(const Horizon& horizon) const;

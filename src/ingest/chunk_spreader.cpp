@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kLongestPatience = 1s;
 
+bool is_overtaken(const Result<Incarnation>& stored) {
+  return !stored && stored.error().code() == ErrorCode::kStale;
+}
+
 }  // namespace
 
 ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health,
@@ -50,6 +54,7 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
     auto done = co_await calls_.next_until(std::min(deadline, env_.now() + patience_));
     if (done) {
       record(done->index, done->result);
+      if (is_overtaken(done->result)) done->result.take();
       continue;
     }
     mark_waiting_slow();
@@ -139,7 +144,7 @@ void ChunkSpreader::record(size_t index, Result<Incarnation>& result) {
     witnesses_[copy.node] = *result;
     return;
   }
-  health_.shun(copy.node);
+  if (!is_overtaken(result)) health_.shun(copy.node);
   withdraw(copy);
   last_failure_ = result.error().what();
 }

@@ -28,7 +28,7 @@ class ChunkSpreader {
   ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health,
                 std::vector<NodeId> candidates, StoreChunk chunk, Options options);
 
-  // Throws kUnavailable, and then sends no more of any copy.
+  // Throws kUnavailable, or a holder's kStale (see StoreChunk), and then sends no more of any copy.
   Task<StoredChunk> reach_majority(Time deadline);
   // Lets the remaining copies finish, or time out.
   Task<> finish();

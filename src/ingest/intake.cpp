@@ -36,6 +36,10 @@ Task<TouchedRanges> find_touched(Env& env, const Layout& layout, const ChunkBatc
   co_return TouchedRanges(layout, ids, newest);
 }
 
+Error overtaken_by_purge_error() {
+  return {ErrorCode::kUnavailable, "a purge overtook the write"};
+}
+
 Error forgotten_error(const BatchId& id) {
   if (id.first_tried_after) {
     return {
@@ -68,7 +72,8 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
   tasks_.spawn(seal_forever());
 }
 
-Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline, bool has_more_time) {
+Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline, bool has_more_time,
+                          Epoch offsets_read_at) {
   // Measuring reads only the codes of text fields.
   const uint64_t bytes =
       co_await offload_if_large(env_, batch.batch->byte_size() / 16,
@@ -77,7 +82,8 @@ Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline, bool 
   Time patient_until = has_more_time ? Time::max() : halfway;
   Backoff backoff(100ms, 1s);
   for (bool may_have_committed = false; true;) {
-    auto outcome = co_await attempt(write_once(info, batch, bytes, deadline, patient_until));
+    auto outcome =
+        co_await attempt(write_once(info, batch, bytes, deadline, patient_until, offsets_read_at));
     if (outcome && outcome->fate == BatchFate::kHeld) {
       CW_PROBE("ingest.write_held");
       if (has_more_time && env_.now() >= halfway) {
@@ -118,13 +124,15 @@ Task<> Intake::wait_for_load(TableId table, Epoch held_in, Time deadline) {
 }
 
 Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t bytes,
-                                      Time deadline, Time patient_until) {
+                                      Time deadline, Time patient_until, Epoch offsets_read_at) {
   // In this order, so that writes to a range that is down or behind leave the room to others.
   co_await wait_until_writable(batch, deadline);
   const Clearance cleared = clearance();
   // A repeat would put records back on the disks that a purge has erased since.
-  if (const TableInfo* table = view_.layout().table(batch.table);
-      table != nullptr && info.id.first_tried_after.value_or(Epoch()) < table->last_purge.epoch) {
+  const TableInfo* table = view_.layout().table(batch.table);
+  const Epoch purged = table != nullptr ? table->last_purge.epoch : Epoch();
+  if (offsets_read_at < purged) co_return BatchOutcome{BatchFate::kOvertaken};
+  if (info.id.first_tried_after.value_or(Epoch()) < purged) {
     if (const std::optional<Epoch> epoch = co_await client_.recall(info.id, deadline))
       co_return BatchOutcome{BatchFate::kCommitted, *epoch};
   }
@@ -250,16 +258,21 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphor
     turn = {};
     chunk.info.expiry = std::ranges::min(
         writes | std::views::transform([&](const Queued& write) { return expiry(write.cleared); }));
+    chunk.cleared = view_.epoch();
     co_await require_no_repeat(writes, std::max(deadline, env_.now() + kLeastTimeForChunk));
     const bool offered = is_offered(chunk.info, view_, settings_);
     spreader.emplace(env_, view_, health_, nearby_nodes(view_), std::move(chunk),
                      ChunkSpreader::Options{usual_wait_, offered});
     const Time began = env_.now();
-    StoredChunk stored =
-        co_await spreader->reach_majority(std::max(deadline, began + kLeastTimeForChunk));
+    const Time end = std::max(deadline, began + kLeastTimeForChunk);
+    Result<StoredChunk> stored = co_await attempt(spreader->reach_majority(end));
+    if (!stored && stored.error().code() == ErrorCode::kStale) {
+      co_await client_.refresh(end);  // So that the next try knows of the purge.
+      throw Error(ErrorCode::kUnavailable, "{}", stored.error().what());
+    }
+    StoredChunk held = stored.take();
     usual_wait_ += (std::min(env_.now() - began, kLongestUsualWait) - usual_wait_) / 8;
-    co_return co_await commit(std::move(stored), writes,
-                              std::max(deadline, began + kLeastTimeForChunk));
+    co_return co_await commit(std::move(held), writes, end);
   });
   for (size_t index = 0; index < writes.size(); ++index) {
     if (result) {
@@ -283,12 +296,13 @@ bool Intake::is_purged_since(Clearance cleared, TableId table) const {
 Task<> Intake::require_no_repeat(const std::vector<Queued>& writes, Time deadline) {
   std::vector<Task<std::optional<Epoch>>> questions;
   for (const Queued& write : writes) {
-    if (is_purged_since(write.cleared, write.batch.table))
-      questions.push_back(client_.recall(write.info.id, deadline));
+    if (!is_purged_since(write.cleared, write.batch.table)) continue;
+    if (write.info.advance) throw overtaken_by_purge_error();
+    questions.push_back(client_.recall(write.info.id, deadline));
   }
   if (questions.empty()) co_return;
   for (const std::optional<Epoch>& committed : co_await when_all(std::move(questions))) {
-    if (committed) throw Error(ErrorCode::kUnavailable, "a purge overtook the write");
+    if (committed) throw overtaken_by_purge_error();
   }
 }
 

@@ -29,8 +29,10 @@ class Intake {
          const IngestSettings& settings);
 
   // A client that `has_more_time` than this attempt's gets kUnavailable where the write would
-  // otherwise end a hold early.
-  Task<Epoch> write(BatchInfo info, TableBatch batch, Time deadline, bool has_more_time);
+  // otherwise end a hold early. A stream's batch gets kStale if its table has been purged since
+  // `offsets_read_at`, as another reader may have written those records before.
+  Task<Epoch> write(BatchInfo info, TableBatch batch, Time deadline, bool has_more_time,
+                    Epoch offsets_read_at);
 
   // Room for `bytes` more in this node's memory. Throws kUnavailable at the deadline.
   Task<Semaphore::Permit> admit(uint64_t bytes, Time deadline);
@@ -62,7 +64,7 @@ class Intake {
   };
 
   Task<BatchOutcome> write_once(BatchInfo info, TableBatch batch, uint64_t bytes, Time deadline,
-                                Time patient_until);
+                                Time patient_until, Epoch offsets_read_at);
   Task<> wait_for_load(TableId table, Epoch held_in, Time deadline);
   Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
   Task<> wait_until_writable(const TableBatch& batch, Time deadline);

@@ -66,6 +66,7 @@ Task<> Purger::purge(Epoch epoch) {
   const Time trimmed = env_.now();
   co_await clear_intake(trimmed);
   // The log has the least and the greatest key of each chunk, until it is trimmed.
+  co_await outlast_mixed_chunks();
   const Epoch last_entry = node_.view.epoch();
   if (!node_.member.voters().empty())
     co_await within(kPatienceForCommit, node_.member.reach(last_entry));
@@ -79,13 +80,15 @@ Task<> Purger::purge(Epoch epoch) {
         co_await tidy_store();
         co_return !node_.store.has_earlier_manifests();
       });
+  const auto is_in_log = [this](FileId id) { return node_.holder.is_in_log(ChunkId{id}); };
   // Last, as a copy from a peer may undo it at any time.
   co_await wait_for("its segments to be written anew, or its outdated copies to be replaced",
                     [&]() -> Task<bool> {
                       co_await tidy_store();
                       // A file that has just been found again may be one.
                       if (has_old_parts(trimmed)) co_return false;
-                      if (!co_await node_.store.finish_purge(epoch, put_off_)) co_return false;
+                      if (!co_await node_.store.finish_purge(epoch, put_off_, is_in_log))
+                        co_return false;
                       // The next round does not wait for the tables that are left.
                       co_return node_.store.last_purge() >= epoch || is_rest_put_off() ||
                           node_.view.layout().last_purge() > epoch ||
@@ -119,6 +122,18 @@ Task<> Purger::clear_intake(Time trimmed) {
     if (has_old_parts(trimmed)) co_return false;
     co_await node_.holder.move_parked(last_file);
     awaits_trim_ = co_await node_.files.has_files_through(last_file);
+    co_return !awaits_trim_;
+  });
+}
+
+// One that came after the purge may have an erased key among its bounds, from a repeated write.
+Task<> Purger::outlast_mixed_chunks() {
+  Epoch last;
+  for (const CommittedChunk& chunk : node_.state.chunks()) {
+    if (!chunk.skipped.empty()) last = chunk.epoch;
+  }
+  co_await wait_for("a write that has come late to be saved", [&]() -> Task<bool> {
+    awaits_trim_ = node_.view.trim() < last;
     co_return !awaits_trim_;
   });
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "cluster/replica_host.h"
+#include "cluster/state.h"
 #include "ingest/chunk_holder.h"
 #include "log/member.h"
 
@@ -17,6 +18,7 @@ class Purger {
     ClusterView& view;
     LogClient& log;
     LogMember& member;
+    const ClusterState& state;
     ReplicaStore& store;
     ReplicaHost& host;
     ChunkFiles& files;
@@ -37,6 +39,7 @@ class Purger {
   Task<> purge(Epoch epoch);
   Task<> find_obstacles();
   Task<> clear_intake(Time trimmed);
+  Task<> outlast_mixed_chunks();
   bool has_old_parts(Time trimmed);
   Task<> tidy_store();
   // Asks again and again.

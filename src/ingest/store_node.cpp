@@ -55,8 +55,8 @@ struct StoreNode::Parts {
                   {node.member, node.state, node.overseer.census(), node.view, node.client,
                    node.fetcher, node.intake, node.health},
                   node.settings.cluster),
-          purger(node.env,
-                 {node.view, node.log, node.member, *node.store, host, *node.files, holder}),
+          purger(node.env, {node.view, node.log, node.member, node.state, *node.store, host,
+                            *node.files, holder}),
           shares(node.env, node.view, node.log, node.health, *node.store, holder),
           state(node.state) {
       state.on_stray_chunk([this](Epoch expiry) { holder.note_if_late(expiry); });
@@ -272,7 +272,7 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
                  batch->has_deletes()};
   co_return co_await parts_->on_two_logs(
       parts_->intake.write(std::move(info), {request.table, std::move(batch)}, deadline,
-                           request.has_more_time),
+                           request.has_more_time, request.offsets_read_at),
       deadline);
 }
 

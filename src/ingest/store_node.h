@@ -33,6 +33,7 @@ struct WriteRequest {
   std::string token;                     // and that they still have the token with this digest.
   std::optional<AdvanceStream> advance;  // If that is refused, the write throws kStale.
   bool has_more_time = false;            // See Intake::write.
+  Epoch offsets_read_at{UINT64_MAX};     // Likewise.
 };
 
 class StoreNode {

@@ -23,6 +23,7 @@ namespace chunkwise {
 struct FileInfo {
   std::string name;  // From the node's folder.
   uint64_t size = 0;
+  bool is_unfinished = false;  // What a `replace` has left, if the listing could not remove it.
 };
 
 struct DiskSpace {

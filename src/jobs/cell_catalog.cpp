@@ -141,6 +141,7 @@ Task<> CellCatalog::prepare(Epoch snapshot) {
   }
   if (now < wait_until_ && !fetches_.empty()) co_await until(wait_until_, fetches_.join());
   if (std::exchange(has_new_outlines_, false)) catalog_.reset();
+  if (!is_recent()) follow_layout();  // Or the plan would find that it has changed meanwhile.
   if (catalog_ || order_.size() < kManyRanges) co_return;
   co_await context_.env.yield();
   follow_layout();
@@ -176,7 +177,7 @@ Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRang
 uint64_t CellCatalog::estimate_records() {
   if (!is_recent()) follow_layout();
   double here = 0;
-  if (catalog_ || order_.size() < kRangesForAnotherThread) {
+  if (catalog_ || order_.size() < kManyRanges) {
     here = get().root().cost;
   } else {
     for (const auto& [id, known] : known_) {
@@ -199,13 +200,16 @@ const catalog::Catalog& CellCatalog::get(bool must_be_current) {
 std::vector<catalog::Chunk> CellCatalog::chunks() {
   std::vector<catalog::Chunk> chunks;
   double total = 0;
+  size_t most = 0;
   std::set<NodeId> nodes;
   for (const auto& [id, known] : known_) {
+    most += known.outline.size() > 1 ? 1 + known.outline.size() : 1;
     total += cost_of(known.outline);
     for (const Holder& holder : context_.view.layout().range(id)->holders) {
       nodes.insert(holder.node);
     }
   }
+  chunks.reserve(most);
   for (const auto& [id, version] : order_) {
     const Range& range = *context_.view.layout().range(id);
     const Outline& outline = known_[id].outline;

@@ -19,6 +19,8 @@ class CellCatalog {
   // One of many ranges may be a moment behind the layout, unless it `must_be_current`. Valid until
   // the caller next suspends.
   const catalog::Catalog& get(bool must_be_current = false);
+  // For predicting costs alone, which is not worth building it again.
+  const catalog::Catalog& last_built() { return catalog_ ? *catalog_ : get(); }
 
   // Of the whole table, whose other ranges are taken to be like this cell's.
   uint64_t estimate_records();

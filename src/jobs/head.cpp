@@ -231,7 +231,8 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
         last = std::ranges::min(able, {}, [&](auto node) { return load.backlog(NodeId{node}); });
       }
       if (std::ranges::count(able, last) > 0) holders = {last};
-      const double cost = predict_cost(catalog_of(round.table)->get(), keys.intersect(stretch));
+      const double cost =
+          predict_cost(catalog_of(round.table)->last_built(), keys.intersect(stretch));
       return Chunk{size, stretch, cost, std::move(holders)};
     };
     cover =

@@ -400,7 +400,8 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
     options.snapshot = co_await store.snapshots().find_tag(options.tag, opened_by);
   if (options.snapshot) {
     point.snapshot =
-        co_await store.snapshots().at(*options.snapshot, opened_by, options.user, table);
+        co_await store.snapshots().at(*options.snapshot, opened_by, options.user, table,
+                                      options.tag.empty() ? AskedBy::kNumber : AskedBy::kTag);
   } else {
     point.snapshot = co_await store.snapshots().latest(opened_by, options.user, options.asked);
   }

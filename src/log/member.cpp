@@ -486,8 +486,8 @@ class LogMember::Impl {
     }
     require_leader(term);
     const Result<> read = capture([&] {
-      for (const Bytes& command : call.commands) {
-        machine_.check(command);
+      for (Bytes& command : call.commands) {
+        machine_.vet(command);
       }
     });
     if (!read) {

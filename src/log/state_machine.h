@@ -20,7 +20,8 @@ class StateMachine {
   virtual std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) = 0;
 
   // Throws if this build cannot read the command. A leader then keeps it out of the log.
-  virtual void check(std::string_view /*command*/) const {}
+  // Otherwise this may take out of it what can no longer have any effect.
+  virtual void vet(Bytes& /*command*/) const {}
 
   // Changes nothing. An Error that it throws reaches the caller of LogClient::query.
   virtual Bytes query(std::string_view question) const = 0;

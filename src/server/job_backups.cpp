@@ -534,6 +534,15 @@ Task<std::string> JobBackups::cancel(CancelJob request) {
   for (; may_go_on(); co_await env_.sleep(kPollInterval)) {
     if (env_.now() >= end || !book_.has(*job)) throw unconfirmed_cancel_error(job->summary.id);
   }
+  // A client that misses the report, as when this node stops, sends the save again.
+  if (job->may_be_repeated && !job->is_superseded && job->summary.state == JobState::kCancelled) {
+    ChangeAttempt last = job->origin.attempt;
+    last.number = UINT64_MAX;
+    auto made =
+        co_await attempt(store_.client().end_attempt(last, std::max(end, env_.now() + kPatience)));
+    if (!made) throw unconfirmed_cancel_error(job->summary.id);
+    if (*made) co_return std::string(name_of(JobState::kDone));
+  }
   co_return std::string(name_of(is_left_open ? before : job->summary.state));
 }
 

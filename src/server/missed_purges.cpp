@@ -88,13 +88,23 @@ Task<> MissedPurges::ask_others_forever(AskAll ask_all) {
     std::set<TableId> unfinished;
     for (const auto& [id, inquiry] : inquiries) {
       const Findings findings = co_await ask_all(inquiry);
-      if (findings.found.size() + findings.silent.size() >= store_.view().layout().nodes().size()) {
-        unfinished.insert(id);
-      }
+      if (findings.found.size() + findings.silent.size() < store_.view().layout().nodes().size())
+        continue;
+      // Those that have done it may only be slow to answer, and then this tells nothing new.
+      if (unfinished_.contains(id) || have_most_voters_answered(findings)) unfinished.insert(id);
     }
     // Otherwise it may have been away since the answers.
     if (returns == returns_) unfinished_ = std::move(unfinished);
   }
+}
+
+bool MissedPurges::have_most_voters_answered(const Findings& findings) const {
+  const std::vector<Address>& voters = store_.log().members();
+  const size_t silent = std::ranges::count_if(findings.silent, [&](NodeId id) {
+    const NodeInfo* node = store_.view().layout().node(id);
+    return node != nullptr && std::ranges::count(voters, node->address) > 0;
+  });
+  return silent == 0 || 2 * silent < voters.size();
 }
 
 bool MissedPurges::may_have_been_away() const {

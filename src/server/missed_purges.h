@@ -23,6 +23,7 @@ class MissedPurges {
  private:
   Task<> watch_forever();
   Task<> ask_others_forever(AskAll ask_all);
+  bool have_most_voters_answered(const Findings& findings) const;
   bool may_have_been_away() const;
   void note_return();
 

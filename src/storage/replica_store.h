@@ -92,6 +92,8 @@ class ReplicaStore {
   // Copies a peer's Replica::export_state, checks every byte and saves it. To copy only part of
   // the peer's keys, narrow `state.label.keys` first. Throws what `fetch` throws, and kCorrupt.
   Task<ReplicaPtr> install(ReplicaState state, Fetch fetch);
+  // Whether such a copy would have nothing that its table's purges remove.
+  bool is_purged(const ReplicaState& state) const;
 
   // Keeps a segment of a bulk load (encode_bulk_segment) durably, across restarts, until `unstage`.
   // Any number of replicas can then take it as a Change, and use the same file for as long as they
@@ -126,9 +128,10 @@ class ReplicaStore {
   // The same for one table, whose purge need not wait for another's.
   Epoch last_purge(TableId table) const;
   // Raises those towards `epoch`, for each table as far as `put_off` and its files allow,
-  // other than staged parts. False if a file of unknown contents is in the way. Throws
-  // kDiskFailure.
-  Task<bool> finish_purge(Epoch epoch, std::map<TableId, Epoch> put_off = {});
+  // other than staged parts, and doubted ones that are in the log. False if a file of unknown
+  // contents is in the way. Throws kDiskFailure.
+  Task<bool> finish_purge(Epoch epoch, std::map<TableId, Epoch> put_off,
+                          std::function<bool(FileId)> is_in_log);
   // A file may have brought back what the purges after `epoch` removed.
   void undo_purge(Epoch epoch = {});
   // They have keys of any table. Those that are of no more use go with the next `save`.

@@ -100,6 +100,12 @@ Epoch ReplicaStore::last_purge(TableId table) const {
   return std::max(last_purge_, put_off_.contains(table) ? put_off_.at(table) : partial_purge_);
 }
 
+bool ReplicaStore::is_purged(const ReplicaState& state) const {
+  const TableRetention& table = retention_of(state.label.table);
+  const auto is_new = [&](const Layer& layer) { return layer.after >= table.purged; };
+  return state.sweep.covers_purge(table) || std::ranges::all_of(state.layers, is_new);
+}
+
 void ReplicaStore::undo_purge(Epoch epoch) {
   last_purge_ = std::min(last_purge_, epoch);
   partial_purge_ = std::min(partial_purge_, epoch);
@@ -109,10 +115,12 @@ void ReplicaStore::undo_purge(Epoch epoch) {
   purge_due_.notify();
 }
 
-Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::map<TableId, Epoch> put_off) {
-  const std::set<FileId> on_disk = co_await files_.list();
+Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::map<TableId, Epoch> put_off,
+                                      std::function<bool(FileId)> is_in_log) {
+  const SegmentFiles::Listing on_disk = co_await files_.list();
   upkeep_->notice_files();
-  if (tables_epoch_.get() < epoch || !found_parts_.empty() || has_earlier_manifests())
+  if (tables_epoch_.get() < epoch || !found_parts_.empty() || has_earlier_manifests() ||
+      on_disk.has_unfinished)
     co_return false;
   // Files that fall short of a table's last purge may still do for its earlier ones.
   std::map<TableId, Epoch> behind;
@@ -151,8 +159,10 @@ Task<bool> ReplicaStore::finish_purge(Epoch epoch, std::map<TableId, Epoch> put_
       note_file(remnant.label.table, held.layer.after, remnant.sweep);
     }
   }
-  for (const FileId id : on_disk) {
+  for (const FileId id : on_disk.ids) {
     if (layers.contains(id) || staged_.contains(id)) continue;
+    // It stays as long as its load, and holds no more than a sound copy would.
+    if (doubted_.contains(id) && is_in_log(id)) continue;
     if (const SegmentPtr segment = files_.find(id)) {
       note_file(segment->label().table, segment->label().after);
     } else if (!files_.is_being_written(id)) {

@@ -27,18 +27,19 @@ FileId parse_file_name(std::string_view name) {
 
 }  // namespace
 
-Task<std::set<FileId>> SegmentFiles::list() const {
-  std::set<FileId> ids;
+Task<SegmentFiles::Listing> SegmentFiles::list() const {
+  Listing listing;
   for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
-    ids.insert(parse_file_name(file.name));
+    listing.ids.insert(parse_file_name(file.name));
+    listing.has_unfinished |= file.is_unfinished;
   }
-  ids.erase(0);
-  co_return ids;
+  listing.ids.erase(0);
+  co_return listing;
 }
 
 Task<std::set<FileId>> SegmentFiles::find_new() {
   const std::set<FileId> removed_before = std::exchange(removed_, {});
-  std::set<FileId> found = co_await list();
+  std::set<FileId> found = (co_await list()).ids;
   std::erase_if(found, [&](FileId id) {
     return removed_before.contains(id) || removed_.contains(id) || files_.contains(id);
   });

@@ -20,7 +20,11 @@ class SegmentFiles {
 
   explicit SegmentFiles(Env& env) : env_(env) {}
 
-  Task<std::set<FileId>> list() const;
+  struct Listing {
+    std::set<FileId> ids;
+    bool has_unfinished = false;  // As in FileInfo. Such a file has no id, and may hold anything.
+  };
+  Task<Listing> list() const;
   // Those of them that it does not know.
   Task<std::set<FileId>> find_new();
   // It knows the file from now on, and so removes it once nothing keeps it.

@@ -14,6 +14,18 @@
 #include "worker/pipe.h"
 
 namespace chunkwise::worker {
+namespace {
+
+constexpr uint64_t kLimitsPerFile = 16;
+// The allocator takes the file in steps of this size, so it needs many whatever the limit.
+constexpr uint64_t kStep = 32 << 20;
+constexpr uint64_t kWantedSteps = 32;
+
+}  // namespace
+
+uint64_t full_page_file_bytes(const WorkerSettings& settings) {
+  return std::max(kLimitsPerFile * settings.job_memory_bytes / kStep, kWantedSteps) * kStep;
+}
 
 #if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
 
@@ -28,24 +40,14 @@ std::span<const char> page_heap_to(const PageFile& /*pages*/) {
 
 #else
 
-namespace {
-
-constexpr uint64_t kLimitsPerFile = 16;
-// The allocator takes the file in steps of this size, so it needs many whatever the limit.
-constexpr uint64_t kStep = 32 << 20;
-constexpr uint64_t kWantedSteps = 32;
-constexpr uint64_t kLeastSteps = 4;
-
-}  // namespace
-
 PageFile make_page_file(const WorkerSettings& settings, uint64_t promised) {
+  constexpr uint64_t kLeastSteps = 4;
   Descriptor file(open(settings.folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   struct statfs disk{};
   if (!file || fstatfs(file.get(), &disk) != 0 || disk.f_type == TMPFS_MAGIC) return {};
   // Half of the disk's room is left to the store and to spilled rows.
   const uint64_t room = (disk.f_bavail * disk.f_frsize + promised) / 2;
-  const uint64_t wanted =
-      std::max(kLimitsPerFile * settings.job_memory_bytes, kWantedSteps * kStep);
+  const uint64_t wanted = full_page_file_bytes(settings);
   const uint64_t share = room / (settings.workers + 1);
   const uint64_t bytes = std::min({wanted, share, room - std::min(room, promised)}) / kStep * kStep;
   // A sparse file could grow into room that the store has counted on.

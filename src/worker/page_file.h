@@ -15,6 +15,9 @@ struct PageFile {
   uint64_t bytes = 0;  // Zero if there is none.
 };
 
+// Its size where the disk has the room.
+uint64_t full_page_file_bytes(const WorkerSettings& settings);
+
 // `promised` is the size of the node's other page files. There is none if the disk has too little
 // room, or is itself in memory.
 PageFile make_page_file(const WorkerSettings& settings, uint64_t promised);

@@ -11,6 +11,7 @@
 #include "worker/driver_pool.h"
 #include "worker/environments.h"
 #include "worker/library_files.h"
+#include "worker/page_file.h"
 #include "worker/support_cache.h"
 #include "worker/worker_pool.h"
 
@@ -275,20 +276,37 @@ class ProcessExecutor final : public Executor {
               link, support_));
     pacing.cancel();
     driver->set_paused(false);
-    if (seat.verdict() != MemoryWatch::Verdict::kNone) {
-      if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) {
-        throw seat.verdict() == MemoryWatch::Verdict::kCrowdedOut ? memory_.crowded_out()
-                                                                  : memory_.too_large();
-      }
-      co_return outcome.take();  // It has said what is too large, or has finished in time.
-    }
-    if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) drivers_.drop_spares();
+    const bool is_gone = !outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable;
+    const MemoryWatch::Verdict verdict = seat.verdict();
+    if (is_gone && verdict == MemoryWatch::Verdict::kCrowdedOut) throw memory_.crowded_out();
+    if (is_gone && verdict != MemoryWatch::Verdict::kNone)
+      outcome = Result<Ending>(std::make_exception_ptr(memory_.too_large()));
+    if (is_paged) name_a_short_page_file(outcome, driver->page_bytes());
+    // Unless it is gone, it has said what is too large, or has finished in time.
+    if (verdict != MemoryWatch::Verdict::kNone) co_return outcome.take();
+    if (is_gone) drivers_.drop_spares();
     // One that has grown would only leave, and should not hold its memory while it tidies up.
     const bool has_grown = driver->private_bytes() > kMostDriverGrowth;
     if (outcome.ok() && std::holds_alternative<JobOutcome>(*outcome) && !is_for_one_job &&
         !has_grown)
       drivers_.give_back(std::move(driver), stays);
     co_return outcome.take();
+  }
+
+  // The driver knows only of the limit, but with more room on the disk the job may have fitted.
+  void name_a_short_page_file(Result<Ending>& outcome, uint64_t bytes) const {
+    const uint64_t full = full_page_file_bytes(settings_);
+    if (bytes >= full) return;
+    const std::string cause =
+        fmt::format("; also, the disk of node {} could give its page file only {} of {} MiB",
+                    env_.address(), bytes >> 20, full >> 20);
+    if (!outcome.ok() && outcome.error().code() == ErrorCode::kOutOfMemory) {
+      outcome = Result<Ending>(std::make_exception_ptr(
+          Error(ErrorCode::kOutOfMemory, "{}{}", outcome.error().what(), cause)));
+    }
+    JobOutcome* const ended = outcome.ok() ? std::get_if<JobOutcome>(&*outcome) : nullptr;
+    if (ended != nullptr && ended->failure && ended->failure->code == ErrorCode::kOutOfMemory)
+      ended->failure->message += cause;
   }
 
   // The zygote keeps the modules that it read at the start.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "balance/executor.h"
 #include "balance/world.h"
 #include "base/probe.h"
 #include "ingest/store_node.h"
@@ -256,6 +257,42 @@ TEST_F(BalancerTest, ACopyUnderWayGivesNoRangeASecondHolderInMaintenance) {
   EXPECT_FALSE(simulator.run_until([&] { return holders() != before; }, 30s));
   submit(SetMaintenance{out});
   EXPECT_TRUE(simulator.run_until([&] { return holders() != before; }, 60s));
+}
+
+TEST_F(BalancerTest, ADrainedHolderGivesWayToASecondInMaintenanceOnlyOnceItIsLost) {
+  append(1000);
+  simulator.run_for(30s);
+  const Range range = *layout().ranges_in(table).front();
+  const auto holders = [&] { return layout().range(range.id)->nodes(); };
+  SimNode& leader = simulator.node(store().log().leader());
+  StoreNode& leading = leader.program<BalancedNode>().store;
+  std::vector<NodeId> others = range.nodes();
+  std::ranges::partition(others, [&](NodeId id) {
+    return layout().node(id)->address != leader.address() && id != store().view().self();
+  });
+  const NodeId drained = others[0];
+  std::set<NodeId> out{others[1]};
+  NodeId spare;
+  for (const auto& [id, node] : layout().nodes()) {
+    if (range.holder(id) == nullptr) out.insert(spare = id);
+  }
+  const auto submit = [&](const Command& command) {
+    simulator.run_on(leader, leading.client().submit(command, leader.env().now() + 10s));
+  };
+  submit(SetMaintenance{out, Maintenance{INT64_MAX, 600}});
+  submit(DrainNode{drained});
+  simulator.node(layout().node(drained)->address).kill();
+  EXPECT_FALSE(simulator.run_until([&] { return holders() != range.nodes(); }, 8s));
+
+  // A move that was planned before the maintenance ends the same way.
+  const BalanceSettings settings;
+  balance::Observer observer(leading.view(), settings);
+  balance::Executor executor(leader.env(), leading, observer);
+  balance::Action move{.range = {range.id, range.version}, .swaps = {{drained, spare}}};
+  EXPECT_FALSE(simulator.run_on(leader, attempt(executor.run(move))).ok());
+  EXPECT_EQ(holders(), range.nodes());
+
+  EXPECT_TRUE(simulator.run_until([&] { return holders() != range.nodes(); }, 10s));
 }
 
 TEST(Balancer, ADrainJustAfterADeathLeavesThreeLiveVoters) {

@@ -279,6 +279,46 @@ TEST(Plan, ADrainGivesNoRangeASecondHolderInMaintenance) {
   EXPECT_FALSE(world.plan().empty());
 }
 
+// One range on nodes 1 to 3, of which 2 is draining. Node 1 and the only spare are in maintenance.
+class DrainInMaintenance : public testing::Test {
+ protected:
+  DrainInMaintenance() {
+    range = world.layout.ranges_in(world.create(0)).front()->id;
+    world.commit(SetMaintenance{{{1}, world.join()}, Maintenance{1, 1}});
+    world.commit(DrainNode{{2}});
+    survey = world.survey();
+    survey.ranges.at(range).whole = {{1}, {3}};
+  }
+
+  std::vector<Action> actions() { return plan(world.layout, survey, {}, world.settings); }
+  void expect_repair() {
+    ASSERT_EQ(actions().size(), 1U);
+    EXPECT_EQ(actions().front().swaps, (std::vector<Swap>{{{2}, {4}}}));
+  }
+
+  World world{3};
+  RangeId range;
+  Survey survey;
+};
+
+TEST_F(DrainInMaintenance, ACopyThatIsNotYetReportedMakesNoRepair) {
+  EXPECT_THAT(actions(), IsEmpty());
+  survey.ranges.at(range).broken = {NodeId{2}};
+  expect_repair();
+}
+
+TEST_F(DrainInMaintenance, AHolderThatANewLeaderHasYetToHearMakesNoRepair) {
+  survey.nodes.at({2}).health = Health::kSilent;
+  EXPECT_THAT(actions(), IsEmpty());
+  survey.nodes.at({2}).health = Health::kLost;
+  expect_repair();
+}
+
+TEST_F(DrainInMaintenance, ACopyThatAFailingDiskLacksIsRepaired) {
+  survey.nodes.at({2}).disk_failing = true;
+  expect_repair();
+}
+
 TEST(Plan, ATableMadeDuringDrainsHasAMajorityWithoutTheNodesInMaintenance) {
   std::vector<NodeId> nodes{{1}, {2}, {3}, {4}, {5}};
   do {

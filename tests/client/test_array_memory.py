@@ -1,11 +1,13 @@
 """Arrays keep their layout and what they share, on their way to a job and back."""
 
+import datetime
 import random
 
 import pytest
 from exact_values import bits, needs_runner
 
 import chunkwise
+from chunkwise.packing import package_values
 
 np = pytest.importorskip("numpy")
 pytestmark = needs_runner
@@ -168,3 +170,142 @@ def test_a_base_that_cannot_be_returned_stays_behind(table):
         return np.array([1, (t for t in "a")], object)[:1], *pair
 
     assert [each.tolist() for each in table.run(job)] == [[1], [0], [8]]
+
+
+def test_a_sent_view_leaves_behind_objects_that_cannot_be_sent(table):
+    columns = np.array([["a", "b"], [(t for t in "a"), None]], object)
+    assert table.run(lambda rows, sent: list(sent), sent=columns[0]) == ["a", "b"]
+
+
+def test_bases_add_little_to_a_job(table):
+    tops = [np.full(1_500_000, day)[:10] for day in range(50)]
+    assert table.run(lambda rows, sent: [int(top[0]) for top in sent], sent=tops) == [*range(50)]
+
+
+def through_overlaps(views):
+    before = repr(bits([figures(each) for each in views]))
+    for number, view in enumerate(views):
+        view[...] += number + 1
+    return before, [each.tolist() for each in views]
+
+
+OVERLAPS = {
+    "row": lambda base: (base[0], base[0, 1:]),
+    "column": lambda base: (base[:, 0], base[1:, 0], base[::-2, 0], base[3:4, :1]),
+    "corners": lambda base: (base[:3, :3], base[2:5, 1:4].T, base[7, :2]),
+}
+
+
+@pytest.mark.parametrize("views_of", OVERLAPS.values(), ids=OVERLAPS)
+def test_sent_views_that_overlap_leave_other_objects_behind(table, views_of):
+    base = np.arange(81).reshape(9, 9).astype(object)
+    base[1, 8] = (t for t in "a")
+    views = views_of(base)
+    got = table.run(lambda rows, views: through_overlaps(views), views=views)
+    assert got == through_overlaps(views)
+
+
+@pytest.mark.parametrize("views_of", OVERLAPS.values(), ids=OVERLAPS)
+def test_sent_views_that_overlap_leave_a_large_base_behind(table, views_of):
+    views = views_of(np.zeros((9000, 9000)))
+    for view in views:
+        view[...] = np.random.default_rng(0).random(view.shape)
+    got = table.run(lambda rows, views: through_overlaps(views), views=views)
+    assert got == through_overlaps(views)
+
+
+def test_a_job_that_could_look_behind_overlapping_views_gets_their_base(table):
+    base = np.array([[1, 2], [[3], [4]]], object)
+    got = table.run(lambda rows, views: views[1].base.tolist(), views=(base[0], base[0, 1:]))
+    assert got == base.tolist()
+
+
+def shares_and_changes(views):
+    shared = [np.shares_memory(one, other) for one in views for other in views]
+    return shared, through_overlaps(views)
+
+
+def comes_through(table, views):
+    for view in views:
+        view[...] = np.random.default_rng(0).random(view.shape)
+    got = table.run(lambda rows, views: shares_and_changes(views), views=views)
+    return got == shares_and_changes(views)
+
+
+SPREAD_OVERLAPS = {
+    "first rows of a frame's block": lambda base: (base[:, :100].T, base[0, :100], base[:, :5]),
+    "sample": lambda base: (base[::1000], base[::1000, 0]),
+    "columns": lambda base: (base[:, :2], base[::-1, 0]),
+}
+
+
+@pytest.mark.parametrize("order", "CF")
+@pytest.mark.parametrize("views_of", SPREAD_OVERLAPS.values(), ids=SPREAD_OVERLAPS)
+def test_sent_views_that_span_a_large_base_leave_it_behind(table, views_of, order):
+    assert comes_through(table, views_of(np.zeros((9000, 9000), order=order)))
+
+
+@pytest.mark.known_issue("promise-884")
+def test_sent_views_at_both_ends_leave_a_large_base_behind(table):
+    base = np.zeros(80_000_000)
+    assert comes_through(table, (base[:100], base[:10], base[-100:]))
+
+
+@pytest.mark.parametrize("with_whole", [False, True])
+def test_slices_of_a_mapped_file_go_on_sharing(table, tmp_path, with_whole):
+    np.save(tmp_path / "x.npy", np.zeros(40))
+    mapped = np.load(tmp_path / "x.npy", mmap_mode="c")
+    views = (mapped[:3], mapped[1:5], np.asarray(mapped)[2:4]) + (mapped,) * with_whole
+    assert comes_through(table, views)
+    kinds = table.run(lambda rows, views: [type(each).__name__ for each in views], views=views)
+    assert kinds == [type(each).__name__ for each in views]
+
+
+class Periods:
+    def __getstate__(self):
+        days = np.array([datetime.date(2026, month, 1) for month in range(1, 13)])
+        return {"starts": days[:-1], "ends": days[1:]}
+
+
+@pytest.mark.known_issue("promise-910")
+def test_overlapping_views_that_pickling_makes_are_sent(table):
+    assert table.run(lambda rows, sent: len(sent.ends), sent=Periods()) == 11
+
+
+def test_a_packing_is_not_disturbed_by_another_thread_s(monkeypatch):
+    class Shared(set):
+        def __contains__(self, key):  # Here another thread gets its turn.
+            kept.append(np.zeros(1))
+            package_values._lenders[-id(kept[-1])] = kept[-1]
+            return super().__contains__(key)
+
+    kept = [np.zeros(1), np.zeros(1)]
+    monkeypatch.setattr(package_values, "_lenders", {-id(each): each for each in kept})
+    assert [*package_values.arrays_to_send(Shared({-id(kept[0])})).lenders] == [id(kept[0])]
+
+
+@pytest.fixture
+def mapped(tmp_path):
+    np.save(tmp_path / "x.npy", np.arange(6.0))
+    return np.load(str(tmp_path / "x.npy"), mmap_mode="r")
+
+
+def test_a_slice_of_a_mapped_file_leaves_the_rest_behind(table, tmp_path):
+    whole = np.lib.format.open_memmap(tmp_path / "x.npy", "w+", "u1", (500 << 20,))
+    assert table.run(lambda rows, part: len(part), part=whole[: 125 << 20]) == 125 << 20
+
+
+def test_a_masked_array_over_a_mapped_file_is_sent(table, mapped):
+    masked = np.ma.array(mapped, mask=mapped > 3)
+    assert table.run(lambda rows, sent: float(sent.sum()), sent=masked) == 6
+
+
+def test_a_mapped_array_comes_back_with_its_members(table, mapped):
+    back = table.run(lambda rows, sent: sent, sent=mapped)
+    assert type(back) is np.memmap and back.tolist() == mapped.tolist()
+    assert (back.filename, back.mode, back.offset) == (mapped.filename, "r", mapped.offset)
+
+
+@pytest.mark.known_issue("wrong-913")
+def test_a_slice_that_a_job_takes_of_a_mapped_array_is_one_too(table, mapped):
+    assert table.run(lambda rows, sent: type(sent[1:]).__name__, sent=mapped) == "memmap"

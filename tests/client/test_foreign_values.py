@@ -697,3 +697,11 @@ def test_an_array_takes_only_an_integer_as_an_index(txns, dtype):
     assert job.result() > 0 and {each["engine"] for each in job.receipt["passes"]} == {"native"}
     with pytest.raises(chunkwise.Refused, match="index a NumPy array"):
         txns.run(lambda rows, rates: [rates[t.n > 5] for t in rows], **given)
+
+
+@pytest.mark.parametrize("sent", ["TEXT", "[numpy.str_('b'), TEXT]", "{1: TEXT}"])
+def test_a_numpy_string_does_not_lose_its_last_nul(notebook, sent):
+    notebook.run(f"import numpy\nTEXT = numpy.str_('a\\0')\nSENT = {sent}")
+    notebook.run(f"def job(rows): return len(SENT{'' if sent == 'TEXT' else '[1]'})")
+    with notebook.refused_if_bare("numpy"):
+        notebook.compare()

@@ -84,6 +84,42 @@ def test_fields_come_back_however_their_class_keeps_them(txns, head, members):
     assert repr(txns.run(returning_a_pair(head, members))) == "Pair(a=1, b='b')"
 
 
+@pytest.mark.parametrize(
+    "members",
+    [
+        "def __reduce__(self): return Pair, (self.a,)",
+        "def __reduce__(self): return Pair, (self.a,), {'b': self.b}",
+        "def __getstate__(self): return {'all': vars(self)}\n"
+        " def __setstate__(self, state): vars(self).update(state['all'])",
+        "def __getstate__(self): return {'a': self.a}\n"
+        " def __setstate__(self, state): self.__init__(**state)",
+    ],
+)
+def test_attributes_come_back_that_their_class_would_make_again(txns, members):
+    members += "\n def __post_init__(self): self.total = self.a * 2"
+    pair = txns.run(returning_a_pair("@dataclass\nclass Pair", members))
+    assert vars(pair) == {"a": 1, "b": "b", "total": 2}
+
+
+def returning_a_rule(make):
+    members = (
+        f"def __post_init__(self): import re; self.rule = {make}\n"
+        " def __getstate__(self): return {'a': self.a}\n"
+        " def __setstate__(self, state): self.__init__(**state)"
+    )
+    return returning_a_pair("@dataclass\nclass Pair", members)
+
+
+def test_a_pattern_comes_back_that_its_class_would_make_again(txns):
+    pair = txns.run(returning_a_rule("re.compile(self.b + '+', re.I)"))
+    assert vars(pair) == {"a": 1, "b": "b", "rule": re.compile("b+", re.I)}
+
+
+@pytest.mark.known_issue("promise-883", raises=chunkwise.InvalidInput)
+def test_fields_come_back_beside_a_function_that_their_class_would_make_again(txns):
+    assert repr(txns.run(returning_a_rule("lambda x: x > self.a"))) == "Pair(a=1, b='b')"
+
+
 def test_a_field_with_its_value_in_the_class_comes_back_in_a_large_result(txns):
     def job(rows):
         @dataclasses.dataclass

@@ -404,6 +404,152 @@ def test_a_hash_may_change_something_by_reading_it(state, member, look):
     )
 
 
+READING_QUESTIONS = """
+        state = defaultdict(int)
+        class K:
+            def __init__(self, v): self.rest = [1, v]
+            def __hash__(self): return state[len(state)]
+            def __len__(self): return state[len(state)] + 2
+            def __iter__(self): return self
+            def __next__(self):
+                if not self.rest: raise StopIteration
+                return self.rest.pop()
+"""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "Counter(made(txns))",
+        "Counter((1, k) for k in made(txns))",
+        "frozenset(made(txns))",
+        "Counter(itertools.chain((t.k for t in txns), made(txns)))",
+        "dict(made(txns))",
+        "set(made(txns))",
+        "{k: 1 for k in made(txns)}",
+        "list(filter(None, made(txns)))",
+    ],
+)
+@pytest.mark.parametrize(
+    "body",
+    [
+        "yield from map(K, [t.k for t in txns])",
+        "yield from (t.tag.ljust(2)[:2] for t in txns if t.tag); yield K(1)",
+        "yield from (K(t.k) for t in txns)",
+    ],
+)
+def test_a_question_that_reads_is_asked_as_often_wherever_its_object_was_made(body, call):
+    agree(
+        f"""{READING_QUESTIONS}
+        def made(txns):
+            {body}
+        def job(txns):
+            return len({call}), len(state)
+        """
+    )
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "counts = Counter(names)",
+        "counts = frozenset(names)",
+        "counts = Counter(); counts.update(names)",
+    ],
+)
+def test_a_question_that_reads_is_asked_as_often_behind_a_statement_that_is_not_lowered(use):
+    agree(
+        f"""
+        state = defaultdict(int)
+        class Name(str):
+            def __hash__(self): return state[len(state)]
+        def job(txns):
+            names = (Name(t.k) for t in txns if t.seq % 20 == 0)
+            {use}
+            return len(counts), len(state)
+        """
+    )
+
+
+FORMATTING_HASH = """
+        state = defaultdict(int)
+        class K:
+            def __init__(self, v): self.v = v
+            def __hash__(self): {}
+            @property
+            def noted(self): return state[len(state)]
+"""
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return hash(('%%(k%d)s' % len(state)) % state)",
+        "text = '%%(k%d)s' % len(state); text %= state; return hash(text)",
+        "return hash(('{d[%d]}' % len(state)).format(d=state))",
+        "return hash(('{k%d}' % len(state)).format_map(state))",
+        "return hash('{k.noted}'.format(k=self))",
+        "return getattr(self, 'noted')",
+    ],
+)
+def test_a_hash_may_read_what_a_text_names(body):
+    agree(
+        f"""{FORMATTING_HASH.format(body)}
+        def job(txns):
+            return len(Counter(map(K, (t.k for t in txns)))), len(state)
+        """
+    )
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "'%s' % self.v",
+        "'%s:%s' % (self.v, 1)",
+        "'%(v)s' % {'v': self.v}",
+        "self.v % 7",
+        "hash(self.v) % self.v",
+        "'{v:.2f}'.format(v=self.v)",
+        "getattr(self, 'v')",
+    ],
+)
+def test_a_hash_that_formats_plain_values_leaves_the_job_its_passes(value):
+    run = agree(
+        f"""{FORMATTING_HASH.format(f"return hash({value})")}
+        import random
+        def job(txns):
+            draw = random.Random(1)
+            return sum(t.k for t in txns), len(Counter(K(1) for t in txns if draw.random() < 0.5))
+        """
+    )
+    assert run.passes[0]["mode"] == "parallel", run.reasons
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "[t.k for t in drawn]",
+        "{t.k for t in drawn}",
+        "{t.seq: t.k for t in drawn}",
+        "Counter(t.k for t in drawn)",
+        "sum(t.k for t in drawn)",
+        "max(t.k for t in drawn)",
+        "[i for i, t in enumerate(drawn)]",
+    ],
+)
+def test_a_question_that_reads_leaves_its_passes_to_a_job_whose_models_ask_alike(call):
+    run = agree(
+        f"""{READING_QUESTIONS}
+        import random
+        def job(txns):
+            draw = random.Random(1)
+            drawn = (t for t in txns if draw.random() < 0.5)
+            return sum(t.k for t in txns), {call}
+        """
+    )
+    assert run.passes[0]["mode"] == "parallel", run.reasons
+
+
 @pytest.mark.parametrize(
     "place, patch, result",
     [

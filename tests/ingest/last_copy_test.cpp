@@ -155,6 +155,29 @@ class LastCopy : public TestCluster {
   std::array<DiskCopy, kNodes> spoilt_;
 };
 
+// As when a part of the range was copied from a leftover while the whole could not be read.
+TEST_F(LastCopy, AReplicaServesTheKeysThatANewerOneLacks) {
+  start(kNodes);
+  create_table();
+  const Pairs pairs{{1, 1}, {4, 4}, {9, 9}};
+  load({pairs});
+  save_manifests();
+  const Epoch last = write(0, {{9, 9}});
+  crash_all();
+  for (size_t index = 0; index < kNodes; ++index) {
+    change_manifest(index, [&](Manifest& manifest) {
+      SavedReplica part = *std::ranges::find(
+          manifest.replicas, table, [](const SavedReplica& each) { return each.label.table; });
+      EXPECT_LT(part.complete, last);
+      part.label.keys = part.layers.at(0).layer.keys = {key(3), key(5)};
+      part.complete = last;
+      manifest.replicas.push_back(std::move(part));
+    });
+  }
+  start_all();
+  expect_whole(pairs);
+}
+
 class LastCopyAway : public LastCopy, public testing::WithParamInterface<Away> {};
 
 TEST_P(LastCopyAway, APartThatOneRangeHasAsALayerStaysForTheOther) {

@@ -1,4 +1,5 @@
 // Commands that reach the log after a purge, or after their user has lost a right.
+#include "ingest/chunk_calls.h"
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {
@@ -41,6 +42,24 @@ class LateCommands : public TestCluster {
             .bounds = {{table, {Key{"zoe_gone"}}}}};
   }
 
+  // On holders that take it although it was sent before the purge.
+  CommitChunk store_with_a_new_write(const BatchInfo& skipped) {
+    add(3);
+    const ChunkInfo erased = erased_chunk(ChunkKind::kBatches);
+    const auto batch =
+        std::make_shared<const WriteBatch>(WriteBatch::make(schema, records({{2, 2}})));
+    const StoreChunk chunk =
+        pack_chunk({.id = erased.id, .expiry = erased.expiry}, {{table, batch}, {table, batch}});
+    CommitChunk commit{chunk.info, {}, {skipped, {table, {WriterId{2}, 1}}}, 10};
+    commit.chunk.bounds[table].end = Key{key(2).bytes + "zoe_gone"};
+    for (const size_t holder : {1, 2, 3}) {
+      commit.chunk.holders.push_back(id_of(holder));
+      on(1,
+         [&](StoreNode&, Time) { return machine(1).env().rpc().call(address(holder), chunk, 9s); });
+    }
+    return commit;
+  }
+
   void expect_erased_again() {
     simulator.run_for(60s);
     EXPECT_FALSE(member_has("zoe_gone"));
@@ -56,6 +75,29 @@ TEST_F(LateCommands, TheKeysOfAnAbandonedLoadsPageLeaveTheLog) {
   submit(AbandonLoad{LoadId{5}, table});
   const StagePage page{LoadId{5}, table, 0, {erased_chunk(ChunkKind::kLoadPart)}, {{}}};
   EXPECT_THROW(submit(page), Error);
+  expect_erased_again();
+}
+
+TEST_F(LateCommands, KeysThatComeWithoutRecordsNeverReachTheLog) {
+  submit(AbandonLoad{LoadId{5}, table});
+  const ChunkInfo chunk = erased_chunk(ChunkKind::kBatches);
+  submit(UnlessHeld{CommitChunk{chunk, {}, {{table, {WriterId{1}, 1}}}, 10}});
+  const StagePage page{LoadId{5}, table, 0, {chunk}, {{}}};
+  const WithinRoom bounded{uint64_t{1} << 30, encode_command(page)};
+  EXPECT_THROW(submit(MakeChange{{}, encode_command(bounded)}), Error);
+  EXPECT_FALSE(member_has("zoe_gone"));
+}
+
+TEST_F(LateCommands, TheKeysOfARepeatAmongNewWritesNeverReachTheLog) {
+  const Epoch epoch = submit(store_with_a_new_write({table, {WriterId{1}, 1}}));
+  EXPECT_FALSE(member_has("zoe_gone"));
+  expect_everywhere(epoch, {{1, 1}, {2, 2}});
+}
+
+TEST_F(LateCommands, TheKeysOfAChunkWithNewWritesLeaveTheLogOfAMemberThatDoesNotHoldIt) {
+  grant(Right::kRead);
+  submit(store_with_a_new_write({.table = table, .id = {WriterId{3}, 1}, .user = "ann"}));
+  EXPECT_TRUE(member_has("zoe_gone"));
   expect_erased_again();
 }
 

@@ -43,6 +43,38 @@ TEST_F(Replicas, SplitAndMergeKeepOldSnapshots) {
   expect_everywhere(first, {{1, 1}, {9, 1}});
 }
 
+TEST_F(Replicas, HundredsOfMergesAtOnceAreMadeInTurns) {
+  constexpr int64_t kRanges = 200;
+  start(3);
+  create_table();
+  std::vector<Key> cuts;
+  Pairs pairs;
+  for (int64_t number = 0; number < kRanges; ++number) {
+    if (number > 0) cuts.push_back(key(number));
+    pairs[number] = number;
+  }
+  submit(SplitRange{range_of(0).id, range_of(0).version, cuts});
+  expect_everywhere(write(0, pairs), pairs);
+  const auto replicas = [&] { return std::ssize(node(2).replicas().replicas()); };
+  ASSERT_EQ(replicas(), kRanges);
+
+  machine(2).pause();
+  Range whole = range_of(0);
+  for (int64_t number = 1; number < kRanges; ++number) {
+    const Range next = range_of(number);
+    const Epoch epoch = submit(MergeRanges{whole.id, whole.version, next.id, next.version}).epoch;
+    ASSERT_TRUE(simulator.run_until([&] { return node(0).view().epoch() >= epoch; }, 5s));
+    whole = range_of(0);
+  }
+  machine(2).resume();
+  ASSERT_TRUE(simulator.run_until([&] { return replicas() < kRanges - 10; }, 10s));
+  EXPECT_GT(replicas(), kRanges / 2);
+  pairs[1] = 0;
+  EXPECT_EQ(read(2, write(0, {{1, 0}})), pairs);
+  EXPECT_TRUE(simulator.run_until([&] { return replicas() == 1; }, 10s));
+  expect_everywhere(write(0, pairs), pairs);
+}
+
 TEST_F(Replicas, AMoveToAnotherCellMissesNoWrite) {
   settings.cluster.cell_size = 3;
   start(6);

@@ -8,6 +8,8 @@ are marked `bursts` are allowed 250 ms, or their own `stall_limit`; test_open_li
 
 import contextlib
 import itertools
+import shutil
+import tempfile
 
 import pytest
 from faulty_link import FaultyLink
@@ -39,6 +41,18 @@ def start_cluster(tmp_path_factory, request):
             elif not bursts.kwargs.get("checks_its_own_stalls"):
                 cluster.stall_limit = bursts.kwargs.get("stall_limit", 0.25)
                 cluster.check_stalls()
+
+
+@pytest.fixture
+def without_page_files():
+    """A folder in memory has none."""
+    if shutil.disk_usage("/dev/shm").free < 1 << 30:
+        pytest.skip("/dev/shm is too small for a node")
+    settings = {"hold_above": 100, "workers": 2, "job_memory_bytes": "64M"}
+    cluster = LocalCluster(tempfile.mkdtemp(dir="/dev/shm"), 1, settings)
+    with cluster.running():
+        yield cluster
+        cluster.check_stalls()
 
 
 @pytest.fixture

@@ -1,11 +1,17 @@
 """The audit matches on an event's own fields, and names every table that a job touches."""
 
+import contextlib
+import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from audit_events import less_running
+from detached import ask
 from ledgers import connect_through
 from local_cluster import wait_until
+from test_purge_faults import folder_of
 
 import chunkwise
 
@@ -55,7 +61,7 @@ def test_a_save_s_digest_follows_from_its_records_alone(cluster):
     for name, (step, last) in saves.items():
         given = {"step": step, "last": last}
         db.table("cards").save(scores, given, to=name, mode="append", columns=["n", "text"])
-        (events[name],) = (event for event in db.audit(table=name) if "id" in event.keys())
+        (events[name],) = (e for e in less_running(db.audit(table=name)) if "id" in e.keys())
     assert events["up"].result_sha256 == events["down"].result_sha256
     assert len({event.result_sha256 for event in events.values()}) == 3
     assert (events["up"].mode, events["up"].columns) == ("append", "n,text")
@@ -130,3 +136,25 @@ def test_the_events_of_a_lone_node_get_copies_when_others_join(cluster):
     cluster.command("up", "--nodes", "3")
     files = [Path(node["dir"], "audit/copies.jsonl") for node in cluster.nodes]
     wait_until(lambda: any(file.exists() and "cards" in file.read_text() for file in files), 10)
+
+
+@pytest.mark.parametrize("path", ["/v1/audit", "/v1/usage", "/v1/vitals"])
+def test_a_node_that_has_not_joined_gives_no_empty_listing(start_cluster, path):
+    cluster = start_cluster()
+    cluster.kill(2)
+    shutil.rmtree(folder_of(cluster, 2))
+
+    def reply():
+        with contextlib.suppress(OSError):
+            return ask(cluster, 2, "GET", path)
+
+    with ThreadPoolExecutor() as pool:
+        cluster.pause(0)
+        cluster.pause(1)
+        try:
+            pool.submit(cluster.up)
+            early = wait_until(reply)
+        finally:
+            cluster.resume(0)
+            cluster.resume(1)
+    assert "has not joined" in str(early)

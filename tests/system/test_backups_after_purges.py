@@ -3,7 +3,7 @@
 import ctypes
 import json
 import subprocess
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import pytest
 from test_backups import added_by, check_restore, make_table
@@ -16,20 +16,27 @@ def checksum(data):
     return f"{xxh3(data, ctypes.c_size_t(len(data))):016x}"
 
 
-def describe_as_0_4_does(cluster, place):
-    """Its listing has the nodes' newest description of the table, over the old layers."""
+@contextmanager
+def editing_listing(place):
+    """The lines of the newest backup's listing. It keeps its name."""
     catalog = json.loads((place / "catalog.json").read_text())
     file = catalog["contents"]["backups"][-1]["listing"]
     lines = subprocess.check_output(["zstd", "-dc", place / file[0]]).splitlines()
-    with closing((api := Api(cluster)).connection):
-        (table,) = api.post("/v1/backup")["tables"]
-    lines[1] = json.dumps(json.loads(lines[1]) | {"table": table}).encode()
+    yield lines
     text = b"\n".join(lines)
     data = subprocess.check_output(["zstd", "-c", f"--stream-size={len(text)}"], input=text)
     (place / file[0]).write_bytes(data)
     file[1:3] = checksum(data), len(data)
     catalog["checksum"] = checksum(json.dumps(catalog["contents"], separators=",:").encode())
     (place / "catalog.json").write_text(json.dumps(catalog))
+
+
+def describe_as_0_4_does(cluster, place):
+    """Its listing has the nodes' newest description of the table, over the old layers."""
+    with closing((api := Api(cluster)).connection):
+        (table,) = api.post("/v1/backup")["tables"]
+    with editing_listing(place) as lines:
+        lines[1] = json.dumps(json.loads(lines[1]) | {"table": table}).encode()
 
 
 @pytest.mark.parametrize("then", ["nothing", "made anew", "saved by 0.4"])

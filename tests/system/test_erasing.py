@@ -44,6 +44,11 @@ def files_with(folder, text):
     return found
 
 
+def segments_with(folder, text):
+    """Only those that have been written to their end."""
+    return [path for path in files_with(folder / "segments", text) if not path.suffix]
+
+
 def emails(records):
     return sorted({r.email for r in records})
 

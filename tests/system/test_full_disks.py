@@ -14,6 +14,7 @@ import pytest
 from chunkwise.command import find_program
 from ledgers import connect_through
 from local_cluster import wait_until
+from test_backups_after_purges import checksum
 
 
 @contextlib.contextmanager
@@ -305,4 +306,28 @@ def test_another_host_clears_a_volume_that_the_first_backup_filled(start_cluster
     with small_disk(place, "128k"):
         fill_by_a_killed_backup(cluster, table, place)
         subprocess.run([*prefix, find_program(), "backups", "remove", place], check=True)
+        assert not (place / f"2-{0:024}.zst").exists()
+
+
+def name_writer_as_0_4_does(place):
+    """It has no permit."""
+    for permit in place.glob("catalog.json.permit-*"):
+        permit.unlink()
+    catalog = json.loads((place / "catalog.json").read_text())
+    catalog["contents"]["writer"] = f"{os.uname().nodename} {0:016}"
+    catalog["checksum"] = checksum(json.dumps(catalog["contents"], separators=",:").encode())
+    (place / "catalog.json").write_text(json.dumps(catalog))
+
+
+@pytest.mark.known_issue("hang-830", raises=AssertionError)
+def test_a_volume_that_the_first_backup_of_0_4_filled_is_cleared(start_cluster, tmp_path):
+    cluster, place = start_cluster(1), tmp_path / "backups"
+    table = cluster.connect().create_table("t", {"id": "int", "s": "bytes"}, "id")
+    place.mkdir()
+    with small_disk(place, "128k"):
+        fill_by_a_killed_backup(cluster, table, place)
+        name_writer_as_0_4_does(place)
+        words = [find_program(), "backups", "remove", place]
+        removal = subprocess.run(words, capture_output=True, text=True)
+        assert removal.returncode == 0, removal.stderr
         assert not (place / f"2-{0:024}.zst").exists()

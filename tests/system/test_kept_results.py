@@ -240,3 +240,15 @@ def test_one_users_large_requests_leave_room_for_anothers(start_cluster):
                 pass
         for _ in range(2):
             detach(cluster, 0, ENDLESS, ann, parameters={"p": "x" * 4 * MIB})
+
+
+@pytest.mark.known_issue("promise-922", race=True)
+def test_a_submitted_job_has_a_copy_though_its_backup_node_is_paused(start_cluster):
+    cluster = with_table(start_cluster(4))
+    own = follower(cluster)
+    backup = backup_of(cluster, own, finished(cluster, own, text_of(1)))
+    cluster.pause(backup)
+    try:
+        assert describe(cluster, own, detach(cluster, own, ENDLESS))["backup"]
+    finally:
+        cluster.resume(backup)

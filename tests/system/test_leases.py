@@ -63,3 +63,21 @@ def test_the_tag_of_one_who_reads_fewer_tables_does_not_replace_a_lease(start_cl
     let_time_pass(db, private, 10)
     assert [record.text for record in private.scan(snapshot=old)] == texts_of(1)
     job.cancel()
+
+
+def test_reads_by_a_tags_name_keep_no_other_table(start_cluster):
+    cluster = start_cluster(1, **QUICK)
+    db, bob = connect_through(cluster, 0), new_user(cluster, "bob")
+    bob.create_table("own", COLUMNS, "id").write(rows(1))
+    own, private = db.table("own"), db.create_table("private", COLUMNS, "id")
+    private.write(rows(1))
+    first = private.submit(ENDLESS)  # So that the number is still young on a busy machine.
+    old = bob.tag("bobs").snapshot
+    assert own.get(0, snapshot="bobs")
+    first.cancel()
+    wait_until(
+        lambda: own.get(0, snapshot="bobs")
+        and private.delete([-1])
+        and db.status()["oldest_snapshot"] > old
+    )
+    assert has_expired(private, old)

@@ -9,11 +9,13 @@ from collections import namedtuple
 
 import pytest
 from ledgers import probe
-from local_cluster import wait_until
+from local_cluster import children, wait_until
 from rig import narrow
 from rig.dataset import Dataset
 from rig.reference import identical
 from workload import large_jobs
+
+import chunkwise
 
 Payment = namedtuple("Payment", "account n counterparty amount_usd")
 
@@ -25,10 +27,17 @@ def on_a_disk(tmp_path):
         pytest.skip("a folder in memory has no page files")
 
 
-def page_files(cluster):
-    """Those that the cluster's processes have mapped."""
+def with_descendants(pids):
+    for pid in pids:
+        yield pid
+        with contextlib.suppress(OSError):
+            yield from with_descendants(children(pid))
+
+
+def page_files(cluster, pids):
+    """Those of the cluster that these processes have mapped."""
     found = []
-    for link in glob.glob("/proc/[0-9]*/map_files/*"):
+    for link in (link for pid in pids for link in glob.glob(f"/proc/{pid}/map_files/*")):
         with contextlib.suppress(OSError):
             if re.fullmatch(rf"{cluster.folder}/.*#\d+ \(deleted\)", os.readlink(link)):
                 found.append(os.stat(link))
@@ -41,13 +50,15 @@ def test_union_find_of_five_times_the_limit_gets_a_page_file(start_cluster):
     dataset = Dataset(records=1_800_000, seed=2, thinning=200)
     run = narrow.load(dataset, cluster.connect()).submit(large_jobs.rings, dict(floor=0.01, k=20))
     if os.geteuid() == 0:  # Only root may look at what the sandboxed processes have mapped.
-        for file in wait_until(lambda: page_files(cluster)):
+        # A look at every process of a busy machine can outlast the file.
+        nodes = [node["pid"] for node in cluster.nodes]
+        for file in wait_until(lambda: page_files(cluster, with_descendants(nodes))):
             assert file.st_blocks * 512 >= file.st_size > 100 << 20
     expected = large_jobs.rings(narrow.Records(dataset), floor=0.01, k=20)
     assert identical(run.result(), expected)
     assert run.receipt["passes"][0]["mode"] == "partly"
     assert probe(cluster, "worker.paged") > 0
-    wait_until(lambda: not page_files(cluster))
+    wait_until(lambda: not page_files(cluster, filter(str.isdigit, os.listdir("/proc"))))
 
 
 def test_a_self_join_whose_hub_is_past_the_limit_gets_page_files(start_cluster):
@@ -77,3 +88,19 @@ def test_a_returned_set_whose_operands_are_past_the_limit_gets_a_page_file(start
     is_in_order = list(table.run(odd_ones_out)) == list(odd_ones_out(rows))
     assert is_in_order
     assert probe(cluster, "worker.paged") > 0
+
+
+def longest_middle_note(rows):
+    notes = {}
+    for r in rows:
+        notes.setdefault(max(r.id, 90_000), []).append(str(r.id).ljust(2000))
+    return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
+
+
+def test_a_job_that_its_disk_gave_no_page_file_is_told_so(without_page_files):
+    table = without_page_files.connect().create_table("numbers", {"id": "int"}, "id")
+    table.load({"id": i} for i in range(100_000))
+    with pytest.raises(
+        chunkwise.LimitExceeded, match=r"job_memory_bytes.*page file only 0 of 1024"
+    ):
+        table.run(longest_middle_note)

@@ -101,6 +101,39 @@ def test_a_recorded_type_that_the_names_belie_is_passed_over(db, tmp_path, recor
     assert repr(values(db.load(next(_names), tmp_path, "id"))) == repr(list(enumerate(column)))
 
 
+@pytest.mark.parametrize(
+    "recorded, column, kind",
+    [
+        (["9", "10"], [9, 10], "int"),
+        ([9.0, None], [9, None], "int?"),
+        (["true", "false"], [True, False], "bool"),
+        (["-0.5", "7.25"], [-0.5, 7.25], "float"),
+    ],
+    ids=str,
+)
+def test_a_partition_that_may_have_been_cast_gets_a_note(
+    db, tmp_path, capsys, recorded, column, kind
+):
+    rows = pyarrow.Table.from_pandas(pandas.DataFrame({"id": [0, 1], "v": recorded}))
+    stale = rows.set_column(1, "v", [column]).replace_schema_metadata(rows.schema.metadata)
+    parquet.write_to_dataset(stale, tmp_path, ["v"])
+    db.load(next(_names), tmp_path, "id")
+    assert capsys.readouterr().err.count(f"types={ {'v': kind} }") == 1
+    made = db.load(next(_names), tmp_path, "id", types={"v": kind})
+    db.load(made.name, tmp_path, "id")
+    assert repr(values(made)) == repr(list(enumerate(column)))
+    assert "types=" not in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "column", [[9, 10], [True, False], [-0.5, 7.0], ["007", "12"], ["12", "NULL"]], ids=str
+)
+def test_names_that_agree_with_the_recorded_type_get_no_note(db, tmp_path, capsys, column):
+    pandas.DataFrame({"id": [0, 1], "v": column}).to_parquet(tmp_path, partition_cols=["v"])
+    db.load(next(_names), tmp_path, "id")
+    assert "note:" not in capsys.readouterr().err
+
+
 @pytest.mark.known_issue("file-774")
 def test_text_that_arrow_cast_to_numbers_does_not_load_as_text(db, tmp_path):
     rows = pyarrow.Table.from_pandas(pandas.DataFrame({"id": [0, 1], "v": ["9", "10"]}))

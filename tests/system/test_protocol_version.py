@@ -6,7 +6,12 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 # Each release adds its line. None is ever changed.
-RELEASED = {2: "29be8d39cf23f4d1", 3: "e89db2cbfc564da9", 4: "2b775b7887771873"}
+RELEASED = {
+    2: "29be8d39cf23f4d1",
+    3: "e89db2cbfc564da9",
+    4: "2b775b7887771873",
+    5: "ddb97a2525c584a0",
+}
 
 FIELDS = re.compile(r"\bCW_(?:(?:RE)?GROWN_)?FIELDS\(((?:[^()]|\([^()]*\))*)\)")
 NAMES = re.compile(r"\bk(?:Method|Name) =[^;]*;|\busing (?:Reply|Answer) =[^;]*;")

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -306,12 +307,7 @@ def test_a_new_member_of_the_log_gets_no_erased_key(start_cluster):
     assert not files_with(cluster.folder, "zoe_gone")
 
 
-def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster, tmp_path, monkeypatch):
-    let_segments_stick(tmp_path, monkeypatch)
-    cluster = start_cluster(load_timeout="24h", **QUICK)
-    people, folder = make_people(cluster), folder_of(cluster, 2)
-    wait_until(lambda: files_with(folder / "segments", "mia_of_people"))
-    (folder / "stuck").touch()
+def return_during_a_later_purge(cluster, people):
     cluster.kill(2)
     people.delete(prefix="mia_of_people")
     assert cluster.nodes[2]["address"] in people.purge()
@@ -323,17 +319,59 @@ def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster, tmp_path
         with contextlib.suppress(OSError):
             return ask(cluster, "POST", "people/count", {}, node=2)
 
-    wait_until(lambda: "that it had missed" in str(count()))
+    return count
+
+
+def test_a_missed_purge_is_done_while_a_later_one_waits(start_cluster):
+    cluster = start_cluster(load_timeout="24h", **QUICK)
+    people, folder = make_people(cluster), folder_of(cluster, 2)
+    wait_until(lambda: files_with(folder / "segments", "mia_of_people"))
+    count = return_during_a_later_purge(cluster, people)
+    wait_until(lambda: (answer := count()) and "error" not in answer)
+    assert not files_with(folder, "mia_of_people")
+    assert not ask(cluster, "GET", "people/purge")["done"]
+
+
+def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster, tmp_path, monkeypatch):
+    let_segments_stick(tmp_path, monkeypatch)
+    cluster = start_cluster(load_timeout="24h", **QUICK)
+    people, folder = make_people(cluster), folder_of(cluster, 2)
+    wait_until(lambda: files_with(folder / "segments", "mia_of_people"))
+    (folder / "stuck").touch()
+    count = return_during_a_later_purge(cluster, people)
+    wait_until(lambda: "that it had missed, and waits for a load" in str(count()))
     db = cluster.connect()
     db.tag("timer", keep=5)  # Time for it to ask the others.
     wait_until(lambda: not db.tags())
     assert "that it had missed" in str(count())
+    wait_until(lambda: "a load" in str(ask(cluster, "GET", "people/purge")["waiting"]))
     (folder / "stuck").unlink()
     for file in files_with(folder / "segments", "mia_of_people"):
         file.unlink(missing_ok=True)
     assert "error" not in ask(cluster, "POST", "people/commit?load=7&pages=1")
     wait_until(lambda: "error" not in count())
     assert not files_with(folder_of(cluster, 2), "mia_of_people")
+
+
+def test_nodes_that_are_slow_to_answer_do_not_hide_a_missed_purge(
+    start_cluster, tmp_path, monkeypatch
+):
+    let_segments_stick(tmp_path, monkeypatch)
+    cluster = start_cluster(load_timeout="24h", **QUICK)
+    people, folder = make_people(cluster), folder_of(cluster, 2)
+    wait_until(lambda: files_with(folder / "segments", "mia_of_people"))
+    (folder / "stuck").touch()
+    count = return_during_a_later_purge(cluster, people)
+    for seconds in 1.8, 2.3, 2.0, 2.6:  # It asks the others every second, and waits for one.
+        for node in 0, 1:
+            cluster.pause(node)
+        time.sleep(seconds)
+        for node in 0, 1:
+            cluster.resume(node)
+        for _ in range(25):
+            assert "records" not in (count() or {})
+            time.sleep(0.05)
+    wait_until(lambda: "that it had missed" in str(count()))
 
 
 def test_a_purge_does_not_fail_a_save_that_replaces_its_table(start_cluster):

@@ -1,5 +1,6 @@
 """A late copy of a write does not put erased records back on the disks."""
 
+import json
 import select
 from contextlib import closing
 
@@ -65,3 +66,77 @@ def test_a_repeat_that_a_purge_overtakes_in_the_queue_stores_nothing(start_clust
         with closing(link):
             link.getresponse().read()
     wait_until(lambda: not files_with(cluster.folder, "zoe_gone"))
+
+
+class LateNode:
+    """It has a write of "zoe_gone" in its queue, and a new one for the same chunk."""
+
+    ROUTE = "write?writer=9&sequence=1"
+
+    def __init__(self, start_cluster, size):
+        self.cluster = start_cluster(size, seal_interval="3s", **QUICK)
+        self.node = follower(self.cluster)
+        self.others = [node for node in range(size) if node != self.node]
+        self.people = make_people(self.cluster)
+        self.cluster.pause(self.node)
+        self.links = [self.start(f"write?writer={n}&sequence=1", "bob") for n in range(1, 9)]
+        self.cluster.resume(self.node)
+        self.finish()
+        self.links = [
+            self.start(self.ROUTE, "zoe_gone"),
+            self.start("write?writer=10&sequence=1", "ann"),
+        ]
+        self.cluster.metrics(self.node)
+
+    def start(self, route, name):
+        target = f"/v1/tables/people/{route}&timeout=100"
+        return send(self.cluster, self.node, "POST", target, rows([name]))
+
+    def finish(self):
+        for link in self.links:
+            with closing(link):
+                assert "error" not in json.load(link.getresponse())
+
+    def erase_elsewhere(self):
+        for route, body in (
+            (f"{self.ROUTE}&timeout=100", rows(["zoe_gone"])),
+            ("delete-prefix?timeout=100", {"prefix": ["zoe_gone"]}),
+            ("purge?timeout=100", None),
+        ):
+            assert "error" not in ask(self.cluster, "POST", f"people/{route}", body, self.others[0])
+
+    def erased_files(self):
+        folders = (folder_of(self.cluster, node) for node in self.others)
+        return [file for folder in folders for file in files_with(folder, "zoe_gone")]
+
+    def wake_and_check(self):
+        self.cluster.resume(self.node)
+        self.finish()
+        assert not self.erased_files()
+        assert {r.customer for r in self.people.scan()} == {"ann", "bob", "mia_of_people", "tom"}
+        wait_until(lambda: not files_with(self.cluster.folder, "zoe_gone"))
+
+
+def test_a_chunk_from_before_a_purge_is_not_stored_after_it(start_cluster):
+    late = LateNode(start_cluster, 3)
+    late.cluster.pause(late.node)
+    late.erase_elsewhere()
+    late.wake_and_check()
+
+
+def test_a_forgotten_repeat_goes_while_writes_trickle_in(start_cluster):
+    cluster = start_cluster(1, max_writers=2, orphan_after="2s", **QUICK)
+    people = cluster.connect().create_table("people", COLUMNS, KEY)
+    route = "people/write?writer=9&sequence=1&first_tried_after=1"
+    assert "error" not in ask(cluster, "POST", route, rows(["zoe_gone"]))
+    for _ in range(3):
+        cluster.connect().table("people").write(rows(["bob"]))
+    people.delete(prefix="zoe_gone")
+    people.purge()
+    assert "too old" in str(ask(cluster, "POST", route, rows(["zoe_gone"])))
+
+    def has_gone():
+        people.write(rows(["bob"]))
+        return not files_with(cluster.folder, "zoe_gone")
+
+    wait_until(has_gone)

@@ -4,7 +4,7 @@ import collections
 import datetime
 import decimal
 import enum
-import re
+import string
 import time
 import urllib.parse
 import zoneinfo
@@ -91,8 +91,8 @@ def inside_a_tuple(records):
     return by_id, by_id.keys()
 
 
-def pattern(records):
-    return re.compile("a")
+def template(records):
+    return string.Template("a")
 
 
 def test_unusual_values_keep_their_types(start_cluster):
@@ -103,5 +103,5 @@ def test_unusual_values_keep_their_types(start_cluster):
     assert described(numbers.run(whole)) == expected
     assert described(numbers.run(beside_held_entries)[0]) == expected
     assert described(numbers.run(inside_a_tuple)) == described(inside_a_tuple(numbers.scan()))
-    with pytest.raises(chunkwise.Refused, match=r"re\._compile"):
-        numbers.run(pattern)
+    with pytest.raises(chunkwise.Refused, match=r"string\.Template"):
+        numbers.run(template)

@@ -3,12 +3,9 @@
 import copy
 import inspect
 import json
-import shutil
-import tempfile
 from collections import defaultdict
 
 import pytest
-from local_cluster import LocalCluster
 
 import chunkwise
 
@@ -114,18 +111,6 @@ def table_of(start_cluster):
         return load(start_cluster(1, hold_above=100, workers=2, **settings), count)
 
     return make
-
-
-@pytest.fixture
-def without_page_files():
-    """A folder in memory has none."""
-    if shutil.disk_usage("/dev/shm").free < 1 << 30:
-        pytest.skip("/dev/shm is too small for a node")
-    settings = {"hold_above": 100, "workers": 2, "job_memory_bytes": "64M"}
-    cluster = LocalCluster(tempfile.mkdtemp(dir="/dev/shm"), 1, settings)
-    with cluster.running():
-        yield cluster
-        cluster.check_stalls()
 
 
 def test_held_sets_come_back_in_their_order(table_of):

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -105,6 +106,17 @@ def test_a_load_in_the_least_room_refuses_no_table(start_cluster):
     assert ann.commit("own", 1, pages=8) == "ok"
 
 
+@pytest.mark.known_issue("hang-835", raises=AssertionError)
+def test_a_large_killed_load_gives_way_to_new_tables(start_cluster):
+    root = Loader(small_node(start_cluster, **HASTY), None).create("own")
+    columns = {"k": "int"} | {f"c{number}".ljust(128, "x"): "int?" for number in range(1000)}
+    root.stage("own", 1, range(2 * OVER_HALF))
+    time.sleep(3)  # Now it is idle.
+    for number in range(80):
+        table = {"name": f"t{number}", "columns": columns, "key": ["k"]}
+        assert root.send("?timeout=60", table) == "ok"
+
+
 def test_a_waiting_page_gives_up_its_memory_for_a_large_request(start_cluster):
     cluster = small_node(start_cluster, load_timeout="60h", flush_interval="1h")
     bob = Loader(cluster, "bob").create("own")
@@ -164,3 +176,16 @@ def test_large_pages_beside_many_staged_parts_stay_within_the_budget(start_clust
     table.presplit(list(itertools.islice(rows, 960)), 1 << 60)
     with staying_within_budget(cluster, 256):
         table.load(itertools.islice(rows, 200_000))
+
+
+@pytest.mark.bursts(checks_its_own_stalls=True)
+@pytest.mark.known_issue("hole-834", race=True, raises=AssertionError)
+def test_many_pages_at_once_with_many_parts_stay_within_the_budget(start_cluster):
+    cluster = small_node(start_cluster)
+    bob, keys = Loader(cluster, "bob"), [[number] for number in range(1000)]
+    assert bob.send("", {"name": "own", "columns": {"k": "int"}, "key": ["k"]}) == "ok"
+    assert bob.send("/own/presplit?ranges=1000", keys) == "ok"
+    with staying_within_budget(cluster, 256), ThreadPoolExecutor(100) as pool:
+        for page in range(100):
+            target = f"/own/stage?load=1&page={page}&timeout=5"
+            pool.submit(bob.send, target, [{"k": key} for (key,) in keys])

@@ -177,6 +177,33 @@ def test_scattered_indexes_do_not_take_a_pass_each(table, numbers):
         assert sum(each["records"] for each in job.receipt["passes"]) < 12 * 170_000
 
 
+def scattered_then_large(_, big, lookups, mib):
+    total = sum(big[i * 7919 % len(big)].n for i in range(lookups))
+    kept = [b"x" * (1 << 20) for _ in range(mib)]
+    return total, sum(each.count(b"xy") for each in kept)
+
+
+@pytest.fixture
+def look_up_in_little_memory(start_cluster):
+    db = start_cluster(1, workers=2, node_memory_bytes="1G", job_memory_bytes="128M").connect()
+    own = db.create_table("own", {"n": "int"}, "n")
+    big = db.create_table("big", {"n": "int", "text": "str"}, "n")
+    big.load({"n": n, "text": f"{n:0800}"} for n in range(170_000))
+    return lambda **params: own.submit(scattered_then_large, {"big": big, **params})
+
+
+@pytest.mark.known_issue("hang-831", raises=AssertionError)
+def test_scattered_indexes_take_no_pass_each_in_a_table_that_does_not_fit(look_up_in_little_memory):
+    job = look_up_in_little_memory(lookups=800, mib=0)
+    job.result()
+    assert sum(each["rounds"] for each in job.receipt["passes"]) < 600
+
+
+@pytest.mark.known_issue("promise-832", raises=chunkwise.LimitExceeded)
+def test_records_kept_for_indexes_give_way_to_the_jobs_own_values(look_up_in_little_memory):
+    assert look_up_in_little_memory(lookups=170, mib=80).result() == (14_136_435, 0)
+
+
 Fee = namedtuple("Fee", "usd")
 
 

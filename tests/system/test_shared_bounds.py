@@ -118,6 +118,13 @@ def large_change_of_bob(cluster, kind, timeout, node=0):
     return change
 
 
+def check_large_changes_get_through(cluster, node):
+    change = large_change_of_bob(cluster, "presplit", timeout=30, node=node)
+    for _ in range(24):
+        response, text = change()
+        assert response.status == 200, text
+
+
 @pytest.mark.bursts
 @pytest.mark.parametrize("kind", ["presplit", "create"])
 def test_a_users_large_changes_wait_for_the_log_to_be_trimmed(start_cluster, kind):
@@ -139,20 +146,14 @@ def test_a_large_leader_trims_for_changes_through_a_small_node(start_cluster):
     cluster = start_cluster(3, node_memory_bytes="2G", flush_interval="1s", **FIXED_RANGES)
     cluster.size, cluster.settings["node_memory_bytes"] = 4, "256M"
     cluster.up()
-    change = large_change_of_bob(cluster, "presplit", timeout=30, node=3)
-    for _ in range(24):
-        response, text = change()
-        assert response.status == 200, text
+    check_large_changes_get_through(cluster, node=3)
 
 
 @pytest.mark.bursts
 def test_a_waiting_change_hurries_the_flush(start_cluster):
     cluster = start_cluster(1, node_memory_bytes="256M", flush_interval="1h", **FIXED_RANGES)
     cluster.connect().create_table("ours", {"id": "int"}, "id").write([{"id": 1}])
-    change = large_change_of_bob(cluster, "presplit", timeout=30)
-    for _ in range(24):
-        response, text = change()
-        assert response.status == 200, text
+    check_large_changes_get_through(cluster, node=0)
 
 
 @pytest.mark.bursts
@@ -161,10 +162,7 @@ def test_large_nodes_flush_for_changes_that_wait_on_a_small_one(start_cluster):
     cluster.connect().create_table("ours", {"id": "int"}, "id").write([{"id": 1}])
     cluster.size, cluster.settings["node_memory_bytes"] = 4, "256M"
     cluster.up()
-    change = large_change_of_bob(cluster, "presplit", timeout=30, node=3)
-    for _ in range(24):
-        response, text = change()
-        assert response.status == 200, text
+    check_large_changes_get_through(cluster, node=3)
 
 
 @pytest.mark.bursts

@@ -4,7 +4,7 @@ import json
 from contextlib import closing
 
 import pytest
-from detached import ask, send, with_table
+from detached import ask, follower, places_taken, send, with_table
 from local_cluster import wait_until
 
 SMALL = dict(node_memory_bytes="400M", workers=1, running_jobs=1)
@@ -106,3 +106,22 @@ def test_a_save_that_does_not_say_when_it_began_is_in_doubt_too(start_cluster):
     assert code_for(SAVE) == "OutcomeUnknown"
     padded = SAVE | {"source": SAVE["source"] + "\n#" * 99_000, "parameters": {"x": "x" * 99_000}}
     assert code_for(padded) == "OutcomeUnknown"
+
+
+def test_a_cancelled_save_is_not_made_by_a_client_that_missed_its_report(start_cluster):
+    cluster = with_table(start_cluster(3, **SMALL))
+    db, node = cluster.connect(), follower(cluster)
+    began = str(db.status()["epoch"])
+
+    def save(node, attempt, **more):
+        headers = {"Chunkwise-Attempt": attempt, "Chunkwise-Began": began, **more}
+        return send(cluster, node, "POST", "/v1/tables/t/jobs", SAVE, headers=headers)
+
+    with places_taken(cluster, node), closing(save(node, "7.0")):
+        (job,) = wait_until(lambda: [job for job in db.jobs() if job["state"] == "queued"])
+        assert ask(cluster, node, "POST", f"/v1/jobs/{job['id']}/cancel") == {"state": "cancelled"}
+        cluster.kill(node)
+    other = (node + 1) % 3
+    assert code_of(save(other, "7.1", **{"Chunkwise-Resumes": job["id"]}))
+    assert "saved" not in [table.name for table in db.tables()]
+    assert code_of(save(other, "8.0")) is None

@@ -446,6 +446,37 @@ def test_a_dead_broker_holds_up_no_other_partition(stream, broker):
         revived.set()
 
 
+@pytest.mark.known_issue("hang-833", race=True, raises=AssertionError)
+def test_a_broker_that_dies_holds_up_no_other_partition(stream, broker):
+    """Likewise, if it has answered before. The fetch that it misses may only read ahead."""
+
+    class Dying(ScriptedHandler):
+        def fetch(self, version, body):
+            if dead.is_set():
+                if int.from_bytes(body[4:8]) < 100:
+                    asked.set()
+                revived.wait()
+            return super().fetch(version, body)
+
+    dead, asked, revived = threading.Event(), threading.Event(), threading.Event()
+    broker.add_broker()
+    broker.listeners[1].RequestHandlerClass = lambda request, client, _: Dying(
+        request, client, broker
+    )
+    broker.partitions, broker.leaders = [log := Partition(), log_of({"n": -1})], {1: 2}
+    try:
+        stream.add(broker)
+        stream.reach(0, 1)
+        time.sleep(1)  # Between two questions.
+        dead.set()
+        wait_until(asked.is_set, 60, "a question about its partition")
+        log.append({"n": 0})
+        stream.reach(1, 1)
+        assert "has stopped; see" not in (stream.cluster.folder / "node1.log").read_text()
+    finally:
+        revived.set()
+
+
 def test_a_change_holds_for_every_record_that_comes_after_it(stream, broker):
     (log,) = broker.partitions
     catch_up(stream, broker)

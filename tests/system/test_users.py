@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from audit_events import less_running
 from ledgers import connect_through, probe
 from local_cluster import children, wait_until
 
@@ -171,7 +172,8 @@ def test_users_and_the_record_survive_a_restart(start_cluster):
     cluster.command("down")
     cluster.up()
     assert theirs.get(5) == {"n": 5}
-    denied, job = json.loads(cluster.command("audit", "--user", "ann", "--json").stdout)
+    events = json.loads(cluster.command("audit", "--user", "ann", "--json").stdout)
+    denied, job = less_running(events)
     assert (denied["action"], denied["status"]) == ("POST /v1/tables/numbers/write", 403)
     assert (job["table"], job["state"]) == ("numbers", "done") and "31" in job["parameters"]
     assert "def total(records)" in cluster.command("audit", "--source", job["source"]).stdout

@@ -18,11 +18,11 @@ from typing import Any
 from ..errors import Refused
 from .packages import imported_package, module_of, package_of
 from .sets import unusual_layout
-from .support.hashes import keeps_hash
+from .support.hashes import keeps_hash, pickles_its_hash
 from .support.members import base_in_package, own_members
 from .support.of_packages import closure, frame_as, seeded_as, set_with_layout
 from .support.package_makers import package_value, with_members
-from .support.package_memory import Detached, SentArrays, layout_of_array
+from .support.package_memory import Detached, PartOfBase, SentArrays, SmallBases, layout_of_array
 from .support.package_parts import plain_array, recipe_both_ways, recipe_of_array, recipe_of_nan
 from .support.recipes import (
     extends_built_in,
@@ -47,6 +47,8 @@ _NAMED = ("numpy", "nan"), ("numpy.random.mtrand", "_rand")
 # Among the ids of what is shared, this says that the job could look at any view's base.
 EVERY_BASE = 0
 _lenders: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+# By the ids of their items. The earlier packings of a job keep them alive.
+_parts: weakref.WeakValueDictionary[int, PartOfBase] = weakref.WeakValueDictionary()
 
 
 def name_in_numpy(value: Any) -> tuple[str, str] | None:
@@ -75,13 +77,19 @@ def _has_identity(value: Any, package: str) -> bool:
 
 
 def arrays_to_send(shared: set[int]) -> SentArrays:
-    """A view comes with its base, unless that is large and the job cannot tell."""
+    """A view comes with its base, unless that could get the job refused, and it cannot tell."""
+    small = SmallBases(_SMALL_BASE_BYTES)
 
     def base_for(array: Any, root: Any) -> Any:
-        is_near = root.nbytes <= max(4 * array.nbytes, _SMALL_BASE_BYTES)
-        return root if is_near or id(root) in shared or EVERY_BASE in shared else None
+        is_dear = root.dtype.hasobject or isinstance(root, sys.modules["numpy"].memmap)
+        most = array.nbytes * (1 if is_dear else 4)
+        is_wanted = root.nbytes <= most or id(root) in shared or EVERY_BASE in shared
+        return root if is_wanted or small.takes(array, root) else None
 
-    return SentArrays(base_for, {id(root): root for key, root in _lenders.items() if key in shared})
+    # No loop goes over those two, as another thread may be adding to them.
+    arrays = SentArrays(base_for, {id(v): v for v in map(_lenders.get, shared) if v is not None})
+    arrays.parts = {id(part.root): part for part in map(_parts.get, shared) if part}
+    return arrays
 
 
 def shared_roots(arrays: SentArrays, others: Iterable[Any]) -> set[int]:
@@ -90,12 +98,13 @@ def shared_roots(arrays: SentArrays, others: Iterable[Any]) -> set[int]:
         if type(each).__name__ in ("array", "bytearray"):
             arrays.note_buffer(each)
     try:
-        roots = set(arrays.missing_bases())
+        roots = arrays.roots_to_send_whole()
     except Detached as pair:
         raise Refused(f"a {pair} cannot be sent as it is; send a copy of one") from None
     # A lender may be shared already, so it gets a mark of its own.
     _lenders.update(marked := {-id(root): root for root in arrays.lenders.values()})
-    return roots | marked.keys()
+    _parts.update(parts := {id(v.items): v for v in arrays.parts.values() if v.items is not None})
+    return roots | marked.keys() | parts.keys()
 
 
 class _Call:
@@ -114,13 +123,17 @@ def _of_subclass(value: Any) -> Any:
     return frame_as, (type(value), value.flags.allows_duplicate_labels, kept)
 
 
+def _with_new_hash(value: Any) -> Any:
+    return mended_recipe(value) if pickles_its_hash(value) else None
+
+
 def _recipe_maker(kind: type, home: str) -> Callable[[Any], Any] | None:
-    """For a class of the analyst's whose objects pickle's own way could change."""
+    """For a class whose objects pickle's own way could change. It gives None if that will do."""
     top = str(kind.__module__).partition(".")[0]
     if top == "chunkwise" or top in sys.stdlib_module_names and top != "__main__":
         return None
     if package_of(kind.__module__, home) or base_in_package(kind):
-        return None
+        return _with_new_hash if isinstance(kind.__hash__, FunctionType) else None
     if needs_recipe(kind) or extends_built_in(kind):
         return own_recipe
     return mended_recipe if needs_mending(kind, keeps_hash(kind)) else None
@@ -192,9 +205,10 @@ class Pickler(pickle.Pickler):
                 return closure, (*place, cells, members)
         if not package_of(module_of(part), self._home) and (recipe := _of_subclass(part)):
             return recipe
-        if make_recipe := self._recipe_maker(type(part), self._home):
+        make_recipe = self._recipe_maker(type(part), self._home)
+        if make_recipe and (recipe := make_recipe(part)):
             self.hashed += [part] * keeps_hash(type(part))
-            return make_recipe(part)
+            return recipe
         numpy = sys.modules.get("numpy")
         return self._of_numpy(numpy, part) if numpy else NotImplemented
 
@@ -237,7 +251,7 @@ class Pickler(pickle.Pickler):
         if (pyarrow := sys.modules.get("pyarrow")) and (recipe := self._of_arrow(pyarrow, part)):
             return recipe
         if isinstance(part, numpy.ndarray) and kind is not numpy.ndarray:
-            if kind.__reduce__ is numpy.ndarray.__reduce__ and kind is not numpy.memmap:
+            if kind.__reduce__ is numpy.ndarray.__reduce__:
                 plain = plain_array(part, self._arrays)
                 return (
                     numpy.ndarray.view,

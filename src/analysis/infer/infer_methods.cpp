@@ -65,6 +65,9 @@ Abstract Inferrer::call_method(const Name& name, const Call& call) {
           (heap_.object_kinds(heap_.reach(rest.all())) & kinds_of(Kind::kObject)) != 0) {
         refuse("`format` may read an object's attributes; use an f-string");
       }
+      const Abstract given = heap_.everything_in(rest.all());
+      if ((heap_.object_kinds(given.objects) & kinds_of(Kind::kDefaultDict)) != 0)
+        refuse("`format` may look into a defaultdict; use an f-string");
     }
     result = library_result(yields.value_or(Yield::kScalar), call);
     if (yields == Yield::kStrings && receiver.only(kStr | kNone))

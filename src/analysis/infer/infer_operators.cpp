@@ -131,6 +131,8 @@ Abstract Inferrer::binary(const Name& symbol, const Call& call, bool in_place) {
   }
   if (symbol == Operation::kModulo && (left_kinds & (kStr | kBytes)) != 0) {
     render(right);
+    if ((heap_.object_kinds(right.objects) & kinds_of(Kind::kDefaultDict)) != 0)
+      refuse("`%` may look into a defaultdict; use an f-string");
     result.kinds |= left_kinds & (kStr | kBytes);
   }
   if (is_reflected_otherwise(symbol, left.kinds | heap_.object_kinds(left.objects),

@@ -74,6 +74,18 @@ void report_restored(const std::string& name, const SavedTable& table) {
              to_text(rule.at("keep_seconds")), rule.at("column").get<std::string>());
 }
 
+// A load's number tells only its first page. So a run must not find the draft of one that divided
+// the pages otherwise, as another release's command may.
+uint64_t checksum_of_loads(const BackupListing& backup, uint64_t seed) {
+  Json sizes = Json::object();
+  for (const auto& [name, table] : backup.tables) {
+    for (const auto& pages : divide_into_loads(table, thin_cuts(table.description.at("cuts")))) {
+      sizes[name].push_back(pages.size());
+    }
+  }
+  return checksum(to_text(sizes), seed);
+}
+
 class Restore {
  public:
   Restore(const Target& target, const BackupOptions& options)
@@ -93,6 +105,7 @@ class Restore {
                  entry.has_all_tables ? "" : ", which has only some tables");
     }
     choose_tables(backup_, options.tables);
+    draft_number_ = checksum_of_loads(backup_, draft_number_);
     client_ = target.connect();
     workers_.emplace(target, options.through_client);
   }

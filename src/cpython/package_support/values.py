@@ -25,13 +25,17 @@ HOMES = (*(f"sklearn.{n}." for n in OF_SKLEARN.split()), *(f"{n}." for n in OTHE
 PLAIN = {bool, bytes, float, int, str, type(None)}
 FIXED = "Interval NAType NaTType Period Timedelta Timestamp".split()
 NUMBERS_WITH_NAN = float, complex, Decimal, np.inexact if np else float
-# The arrays and frames that the driver has too, or has been given already. By address.
+# The arrays, frames and indexes that the driver has too, or has been given already. By address.
 TAKEN: Any = weakref.WeakValueDictionary()
 
 
 def is_frame(value: Any) -> bool:
     pandas = sys.modules.get("pandas")
     return pandas is not None and type(value) in (pandas.DataFrame, pandas.Series)
+
+
+def is_frame_or_index(value: Any) -> bool:
+    return is_frame(value) or isinstance(value, getattr(sys.modules.get("pandas"), "Index", ()))
 
 
 def is_fixed(value: Any) -> bool:
@@ -131,6 +135,37 @@ def view_recipe(array: Any) -> Any:
     return np.ndarray, (array.shape, array.dtype, root, offset, array.strides)
 
 
+def has_added_members(value: Any) -> bool:
+    """Of an array, a frame or an index."""
+    added = {name for name in getattr(value, "__dict__", ()) if not hasattr(type(value), name)}
+    if is_frame(value):
+        return not added <= {"_attrs", *value._internal_names_set, *value._metadata}
+    return any(name[0] != "_" and name != "sortorder" for name in added)
+
+
+def is_long_long(value: Any) -> bool:
+    """Such a dtype pickles as that of `int64` or `uint64`, whose numbers have another class."""
+    return isinstance(value, np.dtype) and value.char in "qQ"
+
+
+def loses_state(value: Any) -> bool:
+    """Whether its own pickle gives a value that a job could tell from it."""
+    if isinstance(value, np.ndarray):
+        if hasattr(value, "hardmask") and (value.hardmask or value.mask is np.ma.nomask):
+            return True
+        return not value.dtype.isnative or has_added_members(value)
+    if isinstance(value, (np.str_, np.bytes_)):
+        return bool(value.endswith("\0" if isinstance(value, str) else b"\0"))
+    if is_long_long(value):
+        return not value.isbuiltin
+    if type(value).__module__ == "pandas._libs.tslibs.offsets":
+        if (days := getattr(value, "calendar", None)) is not None:
+            made = pickle.loads(pickle.dumps(value)).calendar
+            pairs = (days.weekmask, made.weekmask), (days.holidays, made.holidays)
+            return not all(itertools.starmap(np.array_equal, pairs))
+    return is_frame_or_index(value) and has_added_members(value)
+
+
 class Pickler(pickle.Pickler):
     def reducer_override(self, part: Any) -> Any:
         is_named = isinstance(part, type) or "function" in type(part).__name__  # Cython's too.
@@ -144,6 +179,10 @@ class Pickler(pickle.Pickler):
         # Reading it would sort its entries and add up its duplicates, in place.
         if home.startswith("scipy.sparse") and not getattr(part, "has_canonical_format", True):
             raise pickle.PicklingError("sparse matrix before sum_duplicates")
+        if np and loses_state(part):
+            raise pickle.PicklingError(f"{type(part).__name__} that its pickle would change")
+        if np and is_long_long(part):
+            return np.dtype, (part.char,)
         return view_recipe(part) if np and type(part) is np.ndarray else NotImplemented
 
 
@@ -172,7 +211,7 @@ class Keeper(Pickler):
             if not part.flags.writeable or not isinstance(root.base, (bytes, type(None))):
                 raise pickle.PicklingError("borrowed array")
             self.taken[id(root)] = root
-        elif is_frame(part):
+        elif is_frame_or_index(part):
             self.taken[id(part)] = part
         return super().reducer_override(part)
 
@@ -212,8 +251,8 @@ def unpickle(pickled: bytes) -> Any:
     reader = pickle.Unpickler(io.BytesIO(pickled))
     value = reader.load()
     for part in reader.memo.copy().values():
-        if is_frame(part) or isinstance(part, np.ndarray):
-            whole = part if is_frame(part) else root_of(part)
+        if is_frame_or_index(part) or isinstance(part, np.ndarray):
+            whole = root_of(part) if isinstance(part, np.ndarray) else part
             TAKEN[id(whole)] = whole
     return value
 

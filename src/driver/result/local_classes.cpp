@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "driver/support.h"
 #include "frontend/text_of.h"
 
@@ -18,6 +20,15 @@ bool is_known_to_client(py::handle type) {
   if (is_local(type) || (from_support("hidden_names") && text_of(module) == "job")) return false;
   const py::object home = py::module_::import("sys").attr("modules").attr("get")(module);
   return py::getattr(home, type.attr("__name__"), py::none()).is(type);
+}
+
+// As the class or a base holds it. Null if none does.
+PyObject* member_of(py::handle type, const std::string& name) {
+  return _PyType_Lookup(reinterpret_cast<PyTypeObject*>(type.ptr()), py::str(name).ptr());
+}
+
+bool reads_own_way(py::handle type) {
+  return !Py_IS_TYPE(member_of(type, "__getattribute__"), &PyWrapperDescr_Type);
 }
 
 // Objects that these methods tell apart could become one key in the client.
@@ -56,15 +67,26 @@ void require_only_attributes(py::handle object) {
                                    is_member ? "Enum" : base->tp_name));
 }
 
+// The attributes that pickle would set. Null if it would run code of the class, which may set any.
+py::object attributes_in_recipe(py::handle object) {
+  const py::object recipe = object.attr("__reduce_ex__")(kRecipeProtocol);
+  if (!PyTuple_Check(recipe.ptr()) || py::len(recipe) < 3 || py::hasattr(object, "__setstate__") ||
+      !library_object("copyreg.__newobj__").is(py::object(recipe[py::int_(0)]))) {
+    return {};
+  }
+  const py::object state = recipe[py::int_(2)];
+  if (state.is_none()) return py::dict();
+  return PyDict_Check(state.ptr()) ? state : py::object();
+}
+
 // Its own recipe may leave out what cannot be sent.
 py::dict attributes_to_send(py::handle object) {
   py::dict sent;
   const py::object attributes = attributes_with_slots(object);
-  const py::object recipe = object.attr("__reduce_ex__")(kRecipeProtocol);
-  if (!attributes || !PyTuple_Check(recipe.ptr()) || py::len(recipe) < 3) return sent;
-  const py::object state = recipe[py::int_(2)];
+  if (!attributes) return sent;
+  const py::object kept = attributes_in_recipe(object);
   for (const auto [name, value] : py::dict(attributes)) {
-    if (!PyDict_Check(state.ptr()) || state.contains(name)) sent[name] = value;
+    if (!kept || kept.contains(name)) sent[name] = value;
   }
   return sent;
 }
@@ -112,11 +134,22 @@ py::object recipe_of_local_class(py::handle object) {
   return py::make_tuple(maker, py::make_tuple(type) + items);
 }
 
-bool is_local_with_fields_in_class(py::handle type) {
-  if (!py::hasattr(type, "__dataclass_fields__") || is_known_to_client(type)) return false;
-  const py::list names = type.attr("__dataclass_fields__");
-  return std::any_of(names.begin(), names.end(),
-                     [&](py::handle name) { return py::hasattr(type, name); });
+std::vector<std::string> fields_in_local_class(py::handle type) {
+  std::vector<std::string> names;
+  if (!py::hasattr(type, "__dataclass_fields__") || is_known_to_client(type)) return names;
+  const bool may_give_any = member_of(type, "__getattr__") != nullptr || reads_own_way(type);
+  for (const py::handle field : library_object("dataclasses.fields")(type)) {
+    std::string name = text_of(field.attr("name"));
+    if (may_give_any || member_of(type, name) != nullptr) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+bool has_computed_field(py::handle type) {
+  return std::ranges::any_of(fields_in_local_class(type), [&](const std::string& name) {
+    PyObject* const member = member_of(type, name);
+    return reads_own_way(type) || (member != nullptr && Py_TYPE(member)->tp_descr_set != nullptr);
+  });
 }
 
 py::object attributes_with_slots(py::handle object) {

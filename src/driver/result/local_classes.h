@@ -2,6 +2,9 @@
 // or in a Source. It makes classes with their fields and their equality, and no methods.
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "cpython/convert.h"
 
 namespace chunkwise {
@@ -11,8 +14,10 @@ bool is_local(py::handle definition);
 // In pickle's form, for such a class or one of its objects. Null for anything else.
 py::object recipe_of_local_class(py::handle object);
 
-// Whether it is such a dataclass, and a field's value may be the class's, or come from a property.
-bool is_local_with_fields_in_class(py::handle type);
+// If it is such a dataclass: the fields that an object may lack, as the class can give them.
+std::vector<std::string> fields_in_local_class(py::handle type);
+// Whether a property or the like gives one of those, even if the object has it.
+bool has_computed_field(py::handle type);
 
 // Those in its slots too. Null if it has no place for any.
 py::object attributes_with_slots(py::handle object);

@@ -8,6 +8,7 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
+#include "driver/result/local_classes.h"
 #include "driver/result/pickle_opcodes.h"
 #include "driver/result/value_pickler.h"
 #include "frontend/classes.h"
@@ -78,6 +79,9 @@ class Survey {
     if (!admit(py::type::handle_of(object)) || recipe_of_original(object)) return false;
     if (PyTuple_Check(object.ptr())) return for_each_item(object, is_plain_item);
     const py::object attributes = checked(PyObject_GenericGetDict(object.ptr(), nullptr));
+    for (const py::object& field : needed_fields_.at(py::type::handle_of(object).ptr())) {
+      if (PyDict_Contains(attributes.ptr(), field.ptr()) != 1) return false;
+    }
     // Its holders are the object and this function.
     return Py_REFCNT(attributes.ptr()) == 2 && for_each_item(attributes, is_plain_item);
   }
@@ -94,10 +98,15 @@ class Survey {
       return false;
     }
     classes.push_back(py::reinterpret_borrow<py::object>(type));
+    std::vector<py::object>& needed = needed_fields_[type.ptr()];
+    for (const std::string& field : fields_in_local_class(type)) {
+      needed.push_back(py::str(field));
+    }
     return true;
   }
 
   absl::flat_hash_map<PyObject*, bool> shared_;  // False too while it is being gone through.
+  absl::flat_hash_map<PyObject*, std::vector<py::object>> needed_fields_;  // By class.
 };
 
 class Writer {

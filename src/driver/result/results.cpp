@@ -115,6 +115,9 @@ py::object faithful_recipe(py::handle object) {
   if (type == "IPv6Address" && library_name(py::type::handle_of(object))) {
     return py::make_tuple(py::type::of(object), py::make_tuple(py::str(object)));
   }
+  // Its own recipe names a function that a guard may have replaced.
+  if (type == "re.Pattern")
+    return recipe("re.compile", object.attr("pattern"), object.attr("flags"));
   // Older protocols leave out `fold`.
   if (type == "datetime.datetime" || type == "datetime.time") {
     return object.attr("__reduce_ex__")(kPickleProtocol);

@@ -33,8 +33,7 @@ void find_records(const Value& value, std::vector<const Value*>& records) {
 }  // namespace
 
 bool pickles_plainly(py::handle type) {
-  if (is_local_with_fields_in_class(type)) return false;
-  if (has_own_recipe(type)) return false;
+  if (has_computed_field(type) || has_own_recipe(type)) return false;
   const py::handle object = reinterpret_cast<PyObject*>(&PyBaseObject_Type);
   const bool has_own_way = std::ranges::any_of(
       std::array{"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__",
@@ -50,7 +49,12 @@ bool ValuePickler::writes(const Type& type, std::span<const py::object> classes)
   return !has_shape(type, [&](const Shape& shape) {
     if (shape.kind == Kind::kObject) {
       const py::object& maker = classes[shape.number];
-      return second_table_of(maker) == nullptr && !pickles_plainly(maker);
+      const auto is_lacking = [&](const std::string& field) {
+        return std::ranges::count(shape.names, field) == 0;
+      };
+      return second_table_of(maker) == nullptr &&
+             (!pickles_plainly(maker) ||
+              std::ranges::any_of(fields_in_local_class(maker), is_lacking));
     }
     return shape.kind == Kind::kDefaultDict || shape.kind > Kind::kObject;
   });

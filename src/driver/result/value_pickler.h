@@ -15,7 +15,8 @@ namespace chunkwise {
 // The first of a result's texts up to this length are written once: they most often come again.
 inline constexpr int kLongestSharedText = 32;
 
-// Whether pickle would rebuild the class's instances from their fields alone.
+// Whether the class's instances are rebuilt from their attributes alone, given that these include
+// its fields_in_local_class.
 bool pickles_plainly(py::handle type);
 
 class ValuePickler {

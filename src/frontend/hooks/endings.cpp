@@ -341,6 +341,16 @@ bool may_end_out_of_turn(const Nest& nest, size_t level, const LiveLoop& lowered
   return true;
 }
 
+bool is_whole_generator(const Node& loop) {
+  const Node& generator = loop.enclosing_scope();
+  bool whole = generator.list("body").back() == &loop && loop.list("orelse").empty();
+  walk(generator, [&](const Node& node) {
+    whole = whole && node.kind != Syntax::kYield && node.kind != Syntax::kYieldFrom;
+    return &node != &loop;
+  });
+  return whole;
+}
+
 bool asks_after_each_item(const NestedLoop& level) {
   bool has_yielded = false;
   bool asks = true;

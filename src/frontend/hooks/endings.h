@@ -16,4 +16,7 @@ bool may_end_out_of_turn(const Nest& nest, size_t level, const LiveLoop& lowered
 // Whether, once it has given an item, it always asks its own source next.
 bool asks_after_each_item(const NestedLoop& level);
 
+// Whether its generator yields nothing before this loop, and does nothing after it.
+bool is_whole_generator(const Node& loop);
+
 }  // namespace chunkwise

@@ -13,6 +13,7 @@
 #include "frontend/hooks/key_order.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/positions.h"
+#include "frontend/hooks/questions.h"
 #include "frontend/hooks/scoring.h"
 #include "frontend/hooks/shell.h"
 #include "frontend/hooks/table_object.h"
@@ -41,7 +42,7 @@ PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
     auto iterable = py::reinterpret_borrow<py::object>(without_shell(arguments[1]));
     if (!draws_on_table(iterable)) return iterable;
     return NativeType<LoopLink>::make(
-        {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial});
+        {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial, review_of_items()});
   });
 }
 

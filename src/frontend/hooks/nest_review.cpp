@@ -6,8 +6,8 @@
 #include "analysis/survey.h"
 #include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/questions.h"
 #include "frontend/hooks/table_object.h"
-#include "frontend/source/effects.h"
 #include "frontend/source/scopes.h"
 
 namespace chunkwise {
@@ -61,17 +61,6 @@ bool only_gathers(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
   return repeatable && !stops_for_code(plan.program);
 }
 
-// Whether its generator yields nothing before this loop, and does nothing after it.
-bool is_whole_generator(const Node& loop) {
-  const Node& generator = loop.enclosing_scope();
-  bool whole = generator.list("body").back() == &loop && loop.list("orelse").empty();
-  walk(generator, [&](const Node& node) {
-    whole = whole && node.kind != Syntax::kYield && node.kind != Syntax::kYieldFrom;
-    return &node != &loop;
-  });
-  return whole;
-}
-
 // sorted() takes no key until it has every item. Whether taking each as its item comes is the same.
 bool may_take_keys_early(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
   if (loop.must_keep_step == nest.size() - 2) return false;
@@ -87,25 +76,10 @@ bool may_take_keys_early(const Nest& nest, const LiveLoop& loop, const Plan& pla
   return !gathers_mutables(nest, loop, least ? "least_pairs" : "greatest_pairs");
 }
 
-// CPython is to run the nest, or some turns of it, and so asks the job's objects as often as its
-// models do.
-void review_questions(const Nest& nest, const LiveLoop* loop) {
-  const auto is_model = [](const NestedLoop& level) { return Models::get().holds(*level.loop); };
-  if (current_run().rare_feature || std::ranges::none_of(nest, is_model)) return;
-  const auto question = find_question_with_effect(current_run().source, Reads::kMayChange);
-  if (!question) return;
-  if (loop != nullptr) {
-    const analysis::Survey survey(loop->lowered);
-    if (!survey.inference.questions_change && !survey.inference.has_unknown_steps()) return;
-  }
-  note_rare_feature(question->what, question->line, false);
-}
-
 }  // namespace
 
 void review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
-  if (loop == nullptr || plan->mode == Mode::kSequential || stops_for_code(plan->program))
-    review_questions(nest, loop);
+  review_questions(nest, loop, plan);
   if (takes_sort_keys_early(nest) &&
       (loop == nullptr || !may_take_keys_early(nest, *loop, *plan))) {
     give_up_model(kSortedHead);

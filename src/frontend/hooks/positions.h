@@ -25,6 +25,8 @@ bool is_table_view(py::handle object);
 bool is_of_jobs_table(py::handle table);
 // For one that is not built. The iterator starts the job again if the view may have been changed.
 py::object iterate_view(py::handle view);
+// Builds a short second table once it seems to be in an inner loop.
+void count_loop_over(py::handle view);
 // Stands for a list of the same records as `source`. Null if nothing may.
 py::object copy_as_view(py::handle source);
 

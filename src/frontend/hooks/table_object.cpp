@@ -50,6 +50,7 @@ PyObject* iterate_table(PyObject* self) {
   return for_python([&]() -> py::object {
     Table& table = NativeType<Table>::of(self);
     if (!table.iterate) return iterator_over(current_run().open());
+    count_loop_over(self);
     return table.items ? py::iter(table.items) : iterate_view(self);
   });
 }
@@ -210,7 +211,12 @@ PyObject* next_of_link(PyObject* self) {
   PyObject* item = Py_TYPE(link.iterator.ptr())->tp_iternext(link.iterator.ptr());
   LoopLink::innermost = link.outer;
   if (item == nullptr) ++ended_loops;
-  return item;
+  if (item == nullptr || link.review == nullptr || link.is_excused) return item;
+  return for_python([&] {
+    auto given = py::reinterpret_steal<py::object>(item);
+    link.review(given);
+    return given;
+  });
 }
 
 // `yield from` looks here for send, throw and close.

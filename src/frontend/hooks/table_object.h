@@ -7,6 +7,7 @@
 #include "base/job.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/native_type.h"
+#include "frontend/source/effects.h"
 #include "frontend/source/rare_features.h"
 
 namespace chunkwise {
@@ -77,6 +78,7 @@ struct TableRun {
   bool has_spared_list = false;  // See kSparedLists.
   bool may_see_closing = false;  // A generator of the job's may run code when it is freed.
   std::vector<CollectionNote> notes;
+  std::optional<std::optional<Question>> doubtful_question;  // Once looked for; see questions.h.
 };
 
 TableRun& current_run();
@@ -118,6 +120,8 @@ struct Table {
   py::object items;
   py::object head;              // The first items, if they are at hand.
   bool is_handed_over = false;  // The job's own code has been given `items`, and may change them.
+  uint64_t loops = 0;           // How many have begun over it, if it is of a second table.
+  uint64_t loops_to_build = 0;  // Set once it has been measured for that.
 };
 
 // A TypeError that names the table's class is not what the job would raise on a list.
@@ -137,6 +141,8 @@ struct TableIterator {
 
 // Stands between one run of a for statement and its iterator, to say who is asking.
 struct LoopLink {
+  using ItemReview = void (*)(py::handle item);
+
   static constexpr const char* kName = "chunkwise.loop";
   static std::vector<PyType_Slot> slots();
   static inline LoopLink* innermost = nullptr;  // Of those that are waiting for an item.
@@ -144,6 +150,8 @@ struct LoopLink {
   py::object iterator;
   size_t site = 0;
   uint64_t serial = 0;
+  ItemReview review = nullptr;  // If set, it is told of each item that the loop is given,
+  bool is_excused = false;      // unless they are known to be harmless.
   LoopLink* outer = nullptr;
   // If set, the serial of the only loop for which this one's generator has all of its state.
   uint64_t sole_reader = 0;

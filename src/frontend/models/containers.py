@@ -136,6 +136,14 @@ def to_dict(iterable: Items, /) -> dict[Any, Any]:
     return entries
 
 
+@model("collections.OrderedDict", errors_differ=True)
+def to_ordered_dict(iterable: Items, /) -> Any:
+    entries: collections.OrderedDict[Any, Any] = collections.OrderedDict()
+    for key, value in iterable:
+        entries[key] = value
+    return entries
+
+
 @model("collections.Counter")
 def to_counter(iterable: Items, /) -> Any:
     counts: collections.Counter[Any] = collections.Counter()

@@ -1,7 +1,9 @@
 """Models of the statistics module. Its results are exact ratios rounded once, so exact sums do."""
 
+import decimal
 import statistics
 from fractions import Fraction
+from numbers import Number
 from typing import Any
 
 from .containers import Function, Items, exact_sums, is_subclassed, model, unfaithful
@@ -68,17 +70,48 @@ def mode(data: Items) -> Any:
     return to_counter(data).most_common(1)[0][0]
 
 
-GATHERING = """fmean median median_low median_high mode multimode quantiles harmonic_mean
-geometric_mean""".split()
+@model("statistics.multimode", errors_differ=True, only="driver")
+def multimode(data: Items) -> list[Any]:
+    counts = to_counter(data)
+    most = max(counts.values(), default=0)
+    return [value for value, count in counts.items() if count == most]
 
 
-@model(*MOMENTS, *("statistics." + name for name in GATHERING), "math.fsum", errors_differ=True)
-@model(
-    "itertools.combinations",
-    "itertools.permutations",
-    "collections.OrderedDict",
-    errors_differ=True,
-)
+def to_numbers(data: Items) -> list[Any]:
+    """Unlike other objects, they are the same whenever they are used."""
+    items = []
+    for item in data:
+        if not isinstance(item, (int, float, decimal.Decimal)) and not isinstance(item, Number):
+            unfaithful()
+        items.append(item)
+    return items
+
+
+@model(*MOMENTS, "statistics.geometric_mean", errors_differ=True, only="driver")
+def of_numbers(real_function: Function, data: Items, /, *rest: Any, **options: Any) -> Any:
+    return real_function(to_numbers(data), *rest, **options)
+
+
+@model("statistics.fmean", errors_differ=True, only="driver")
+def weighted_mean(real_function: Function, data: Items, weights: Items) -> Any:
+    """The library lists the weights first, unless they have a length."""
+    before = weights.copy() if type(weights) is list and not hasattr(data, "__len__") else None
+    sized = weights if hasattr(weights, "__len__") else to_list(weights)
+    items = to_numbers(data)
+    if before is not None and weights != before:
+        unfaithful()
+    return real_function(items, sized)
+
+
+LISTING = "median median_low median_high quantiles harmonic_mean".split()
+ONE_BY_ONE = "fmean geometric_mean mode multimode".split()
+
+
+@model(*("statistics." + name for name in LISTING), errors_differ=True)
+@model("itertools.combinations", "itertools.permutations", errors_differ=True)
+@model(*MOMENTS, "math.fsum", errors_differ=True, only="body")
+@model(*("statistics." + name for name in ONE_BY_ONE), errors_differ=True, only="body")
 def gathered(real_function: Function, data: Items, /, *rest: Any, **options: Any) -> Any:
-    """Stands for any function that reads all of its first argument, once."""
+    """Stands for a function that begins by listing its first argument. In a loop's body it also
+    stands for those that go item by item, as pieces give them only plain values."""
     return real_function(to_list(data), *rest, **options)

@@ -88,6 +88,25 @@ bool holds_own_object(const Node& name,
   return is_own;
 }
 
+// Whether the expression's value may be a text with this part.
+bool may_spell(const Node& text, std::string_view part) {
+  if (text.kind != Syntax::kConstant) return true;
+  return (PyUnicode_Check(text.constant.ptr()) || PyBytes_Check(text.constant.ptr())) &&
+         py::repr(text.constant).cast<std::string>().find(part) != std::string::npos;
+}
+
+// Whether a `%` may take items from its right side, as "%(key)s" does.
+bool may_format_by_key(const Node& operation) {
+  const bool assigns = operation.kind == Syntax::kAugAssign;
+  const Node& left = operation.at(assigns ? "target" : "left");
+  const Node& right = operation.at(assigns ? "value" : "right");
+  constexpr std::array kPlain = {Syntax::kConstant, Syntax::kTuple, Syntax::kDict};
+  const bool is_number =
+      left.kind == Syntax::kCall && is_among(left.at("func").word("id"), "hash len int abs");
+  return operation.word("op") == "Mod" && !is_number && may_spell(left, "%(") &&
+         std::ranges::count(kPlain, right.kind) == 0;
+}
+
 bool may_be_property(const Node& binding) {
   if (binding.kind == Syntax::kFunctionDef) {
     return binding.child("decorator_list") != nullptr &&
@@ -203,6 +222,24 @@ class Effects {
            are_harmless("__getitem__ __missing__ __index__");
   }
 
+  // What a text names is read as by a subscript or a dot, which the inference would see.
+  bool may_look_up_by_text() { return trusts_reads_ || may_look_up(); }
+
+  bool may_read_attributes_in(const Node& text) {
+    return trusts_reads_ || std::ranges::all_of(bindings_, [&](const auto& each) {
+             return !may_be_property(*each.second) || !may_spell(text, each.first) ||
+                    binds_harmless_code(*each.second);
+           });
+  }
+
+  bool allows_formatting(const Node& method) {
+    const bool takes_mapping = method.word("attr") == "format_map";
+    if (!takes_mapping && method.word("attr") != "format") return true;
+    const Node& text = method.at("value");
+    return (!(takes_mapping || may_spell(text, "[")) || may_look_up_by_text()) &&
+           may_read_attributes_in(text);
+  }
+
   bool is_field(std::string_view name) const {
     return std::ranges::any_of(bindings_of(name), [](const Node* binding) {
       return binding->parent->kind == Syntax::kAnnAssign &&
@@ -256,6 +293,7 @@ class Effects {
              std::ranges::all_of(code.list("args"), is_data_or_harmless);
     }
     if (is_listed(library_name_of(code))) return true;
+    if (code.kind == Syntax::kAttribute && !allows_formatting(code)) return false;
     const std::string name(last_name(code));
     std::vector<const Node*> bindings = bindings_for(code);
     // What an import takes from one of the job's modules is among the others.
@@ -326,6 +364,8 @@ class Effects {
     }
     if (!std::ranges::all_of(called, [&](const Node* each) { return is_harmless_code(*each); }))
       return false;
+    if (arguments.size() > 1 && is_among(name, "builtins.getattr builtins.hasattr"))
+      return may_read_attributes_in(*arguments[1]);
     if (arguments.empty() || is_among(name, kGlances)) return true;
     if (is_among(name, "builtins.abs builtins.float builtins.int builtins.round"))
       return are_harmless(kToNumber);
@@ -371,8 +411,11 @@ class Effects {
       case kSubscript:
         return node.word("ctx") == "Load" ? may_look_up() : holds_own_object(node.at("value"));
       case kAugAssign:
-        return holds_own_object(node.at("target")) && may_operate();
+        return holds_own_object(node.at("target")) && may_operate() &&
+               (!may_format_by_key(node) || may_look_up_by_text());
       case kBinOp:
+        if (may_format_by_key(node) && !may_look_up_by_text()) return false;
+        [[fallthrough]];
       case kUnaryOp:
         return node.word("op") == "Not" ||
                (may_operate(node.word("op")) && (node.word("op") != "Mod" || may_convert()));

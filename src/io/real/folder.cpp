@@ -190,7 +190,16 @@ void Folder::replace(const std::string& name, std::string_view contents) {
   }
   const auto on_failure = release_on_failure(name, reserve_);
   detach(name);
-  posix::replace_file(prepare(name), contents);
+  const fs::path path = prepare(name);
+  const fs::path partial = fs::path(path) += posix::kPartialSuffix;
+  std::unique_lock lock(mutex_);
+  replacing_.insert(partial);
+  lock.unlock();
+  const absl::Cleanup done = [&] {
+    lock.lock();
+    replacing_.erase(partial);
+  };
+  posix::replace_file(path, contents);
   require_root();
 }
 
@@ -244,17 +253,29 @@ std::vector<FileInfo> Folder::list(const std::string& folder) {
     const fs::path& path = entry->path();
     // The top of a volume has one, which only root may read.
     if (path.filename() == "lost+found") entry.disable_recursion_pending();
-    if (path.native().ends_with(posix::kPartialSuffix) || path == root_ / Reserve::kFile) continue;
+    if (path == root_ / Reserve::kFile) continue;
+    // The root also has files that others write.
+    const bool is_partial = path.native().ends_with(posix::kPartialSuffix);
+    if (is_partial && (folder.empty() || !stays_abandoned(path))) continue;
     struct stat status{};
     if (stat(path.c_str(), &status) != 0 && errno != ENOENT) posix::fail("inspect", path);
     if (!S_ISREG(status.st_mode)) continue;
-    files.push_back({path.lexically_relative(root_), static_cast<uint64_t>(status.st_size)});
+    files.push_back(
+        {path.lexically_relative(root_), static_cast<uint64_t>(status.st_size), is_partial});
   }
   errno = failure.value();
   if (failure) posix::fail("list", root_ / folder);
   require_root();
   std::ranges::sort(files, {}, &FileInfo::name);
   return files;
+}
+
+// The start misses those behind a link or on a volume that came later, and a removal may fail.
+bool Folder::stays_abandoned(const fs::path& partial) {
+  const std::lock_guard lock(mutex_);
+  if (replacing_.contains(partial)) return false;
+  unlink(partial.c_str());
+  return access(partial.c_str(), F_OK) == 0;
 }
 
 DiskSpace Folder::space() const {

@@ -56,6 +56,9 @@ class Folder {
   void make_durable(const std::string& name);
   // To be called before a name stops meaning the file that it means now.
   void detach(const std::string& name);
+  // For the temporary file of a `replace`. It removes one that has been left, and is true if that
+  // is still there.
+  bool stays_abandoned(const posix::Path& partial);
 
   posix::Path root_;
   Descriptor lock_;
@@ -64,6 +67,7 @@ class Folder {
   std::map<std::string, OpenFile> volumes_;
   std::map<std::string, OpenFile> unsynced_;
   std::set<std::string> durable_names_;
+  std::set<posix::Path> replacing_;  // The temporary files that are being written.
   std::map<std::string, std::weak_ptr<FileImage>> images_;
 };
 

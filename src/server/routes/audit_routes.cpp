@@ -41,6 +41,7 @@ Task<Findings> find_events(const ApiCall& call, Inquiry inquiry) {
 }  // namespace
 
 Task<HttpResponse> read_audit(ApiCall& call) {
+  call.require_joined();
   Semaphore& turns = call.context.audit_turns.try_emplace(call.user, 1).first->second;
   const std::optional<Semaphore::Permit> turn = co_await until(call.deadline(), turns.acquire());
   if (!turn) {

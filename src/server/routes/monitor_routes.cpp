@@ -62,11 +62,13 @@ Task<HttpResponse> metrics(ApiCall& call) {
 }
 
 Task<HttpResponse> vitals(ApiCall& call) {
+  call.require_joined();
   co_await call.context.inquirer.find_down_nodes();
   co_return (co_await call.context.inquirer.ask_all({Topic::kVitals})).to_response("nodes");
 }
 
 Task<HttpResponse> usage(ApiCall& call) {
+  call.require_joined();
   const Inquiry inquiry{.topic = Topic::kUsage, .user = call.is_admin() ? "" : call.user};
   co_return (co_await call.context.inquirer.ask_all(inquiry)).to_response("usage");
 }

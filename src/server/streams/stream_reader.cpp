@@ -135,6 +135,7 @@ Task<> StreamReader::read_until_outdated() {
   };
 
   std::map<int32_t, int64_t> positions;
+  offsets_read_at_ = reply.stamp.epoch;
   for (auto& [partition, offset] : share_.offsets) {
     offset = stream.offset_of(partition);
     if (offset < kRewoundMark) {
@@ -252,8 +253,12 @@ Task<> StreamReader::write(TableId table, WriteBatch batch, AdvanceStream advanc
   }
   ++last_batch_.sequence;
   last_batch_.first_tried_after = store.client().new_attempt().first_tried_after;
-  co_await store.write(
-      {.table = table, .id = last_batch_, .batch = std::move(batch), .advance = advance}, deadline);
+  co_await store.write({.table = table,
+                        .id = last_batch_,
+                        .batch = std::move(batch),
+                        .advance = advance,
+                        .offsets_read_at = offsets_read_at_},
+                       deadline);
 }
 
 }  // namespace chunkwise

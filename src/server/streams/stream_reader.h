@@ -42,7 +42,8 @@ class StreamReader {
 
   Host& host_;
   StreamId id_;
-  StreamShare share_;  // With the offsets that it has committed, or is committing.
+  StreamShare share_;      // With the offsets that it has committed, or is committing.
+  Epoch offsets_read_at_;  // When it last had them from the log.
   BatchId last_batch_;
   std::optional<TopicShape> shape_;
   std::map<int32_t, PartitionSighting> sightings_;

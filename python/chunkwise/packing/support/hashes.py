@@ -361,6 +361,18 @@ def _numbers_in(part: Any, path: HashPath) -> Iterator[tuple[HashPath, int]]:
                 yield from _numbers_in(each, (*path, key))
 
 
+def pickles_its_hash(value: Any) -> bool:
+    """Whether the state in its own recipe has the number that its `__hash__` gives."""
+
+    def large_in(state: Any) -> set[int]:
+        return {number for _, number in _numbers_in(state, ()) if number.bit_length() > _SMALL_BITS}
+
+    with contextlib.suppress(Exception):  # Some objects of a hashable class are not.
+        if large_in(dict(state_of(value))) and keeps_hash(type(value)):
+            return value.__hash__() in large_in(value.__reduce_ex__(4)[2])
+    return False
+
+
 def _with_item(part: Any, path: HashPath, item: Any, in_place: bool) -> Any:
     if not path:
         return item

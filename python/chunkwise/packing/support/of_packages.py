@@ -178,7 +178,9 @@ def _follow_console(answers: dict[str, Any]) -> None:
 def plain_of_scalar(value: Any) -> Any:
     """What a table stores for it."""
     if isinstance(value, getattr(sys.modules.get("numpy"), "generic", ())):
-        plain = value.item() if value.dtype.kind in "biufSU" else value
+        if isinstance(value, str | bytes):  # Their `item` drops the NULs at the end.
+            return str.__str__(value) if isinstance(value, str) else bytes(value)
+        plain = value.item() if value.dtype.kind in "biuf" else value
         return value if isinstance(plain, type(value)) else plain  # A longdouble has none.
     is_time = type(value) is getattr(sys.modules.get("pandas"), "Timestamp", None)
     return value.to_pydatetime() if is_time and not value.nanosecond else value

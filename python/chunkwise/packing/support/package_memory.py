@@ -2,6 +2,7 @@
 keeps its layout, on which the bits of its sums and products depend."""
 
 import heapq
+import math
 import sys
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -142,6 +143,88 @@ class SmallBases:
         return added + sum(int(item.__sizeof__()) for item in root.flat) if is_plain else self._room
 
 
+def _extent_of(array: Any) -> tuple[Any, ...]:
+    return array.__array_interface__["data"][0], array.shape, array.strides, array.itemsize
+
+
+def _choice_of_loops(view: Any, strides: Any) -> list[Any]:
+    """What NumPy would see in those strides: their signs, their order, and their gaps."""
+    axes = [(n, step) for n, step in zip(view.shape, strides) if n > 1]
+    edges = [0, view.itemsize, *(abs(step) * times for n, step in axes for times in (1, n))]
+    return [(step < 0, abs(step) < edge, abs(step) > edge) for _, step in axes for edge in edges]
+
+
+def _narrowed(views: list[Any], origin: int, axes: Any) -> tuple[int, list[Any]] | None:
+    """Takes the memory from `origin` for a grid, whose `axes` are steps and lengths from the
+    innermost, and cuts each axis down to what the views reach. Gives the bytes that are left, and
+    each view's offset and strides there. None if a view wraps around an axis or would change."""
+    size = step_now = end = views[0].itemsize
+    # Of each view: its first item, and the next one along each of its own axes.
+    marks = [
+        [start - origin + move for move in (0, *(s * (n > 1) for n, s in zip(shape, strides)))]
+        for start, shape, strides, _ in map(_extent_of, views)
+    ]
+    if any(mark % size for each in marks for mark in each):
+        return None
+    moved = [[0] * len(each) for each in marks]
+    for step, length in axes:
+        indexes = [[mark // step % length for mark in each] for each in marks]
+        reaches = [
+            _reach_of(first, 0, view.shape, [index - first for index in rest])
+            for view, (first, *rest) in zip(views, indexes)
+        ]
+        low, high = min(low for low, _ in reaches), max(high for _, high in reaches)
+        if low < 0 or high >= length:
+            return None
+        unit = math.gcd(*(index - low for each in indexes for index in each)) or 1
+        new_unit = min(unit, 2)
+        new_length = 2 * ((high - low) // unit * new_unit + 1)  # So that a gap stays one.
+        if new_length >= length:
+            unit, new_unit, new_length = 1, 1, length
+        for each, found in zip(moved, indexes):
+            each[:] = (at + (n - low) // unit * new_unit * step_now for at, n in zip(each, found))
+        end += (high - low) // unit * new_unit * step_now
+        step_now *= new_length
+    places = []
+    for view, (first, *rest) in zip(views, moved):
+        strides = [at - first if n > 1 else s for at, n, s in zip(rest, view.shape, view.strides)]
+        if _choice_of_loops(view, strides) != _choice_of_loops(view, view.strides):
+            return None
+        places.append((first, tuple(strides)))
+    return end, places
+
+
+class PartOfBase:
+    """Is sent in place of a root whose `views` overlap. It spans them, holds only their items, and
+    has narrower gaps if they all skip the same ones."""
+
+    def __init__(self, root: Any, views: list[Any]) -> None:
+        self.root, size = root, root.itemsize
+        self.items: Any = None  # If the root itself has to go.
+        self._places: dict[Any, Any] = {}
+        if any(each.dtype.names or each.itemsize != size for each in (root, *views)):
+            return
+        grid = sorted((step, n) for step, n in zip(root.strides, root.shape) if n > 1)
+        ways = (
+            _narrowed(views, min(_bounds_of(each)[0] for each in views), [(size, sys.maxsize)]),
+            _narrowed(views, _bounds_of(root)[0], grid),
+        )
+        end, places = min(filter(None, ways), key=lambda way: way[0], default=(0, []))
+        if not places or (not root.dtype.hasobject and root.nbytes <= 4 * end):
+            return
+        numpy = sys.modules["numpy"]
+        shift = (_extent_of(views[0])[0] - places[0][0]) % _ALIGNMENT
+        self.items = numpy.zeros(-(-(shift + end) // size), root.dtype)
+        for view, (offset, strides) in zip(views, places):
+            place = self._places[_extent_of(view)] = shift + offset, strides
+            numpy.ndarray(view.shape, view.dtype, self.items, *place)[...] = view
+        self.items.setflags(write=root.flags.writeable)
+
+    def place_of(self, view: Any) -> tuple[Any, ...] | None:
+        place = self._places.get(_extent_of(view))
+        return place and (self.items, view.dtype, view.shape, *place)
+
+
 class Detached(Exception):
     """Two arrays share their memory in a way that cannot be rebuilt."""
 
@@ -153,6 +236,7 @@ class SentArrays:
 
     def __init__(self, base_for: Callable[[Any, Any], Any], lenders: dict[int, Any]) -> None:
         self.lenders = lenders
+        self.parts: dict[int, PartOfBase] = {}  # By the ids of their roots.
         self._base_for = base_for
         self._copied: dict[int, Any] = {}
         self._buffers: dict[int, bool] = {}  # Whether each could be rebuilt over an array.
@@ -169,7 +253,9 @@ class SentArrays:
         base = self._base_for(array, root) if root is not array and array.nbytes else None
         if base is not None and base is not array and (place := _place_in(base, array)):
             return "view", *place, array.flags.writeable
-        self.note_copy(array)
+        self.note_copy(array)  # Even in a part, it is cut off from the rest of its root.
+        if (part := self.parts.get(id(root))) and (place := part.place_of(array)):
+            return "view", *place, array.flags.writeable
         return None
 
     def note_copy(self, array: Any) -> None:
@@ -219,6 +305,25 @@ class SentArrays:
                 self.lenders[id(root)] = root
             groups.setdefault(id(root), (root, {}))[1].update({id(each): each for each in pair})
         return {key: _covering(root, [*parts.values()]) for key, (root, parts) in groups.items()}
+
+    def roots_to_send_whole(self) -> set[int]:
+        """The ids of the roots of `missing_bases`, but for those that one of `parts` can serve."""
+        groups: dict[int, list[Any]] = {key: [] for key in self.missing_bases()}
+        for each in self._copied.values() if groups else ():
+            groups.get(id(self._root_for(each)), []).append(each)
+        return {key for key, views in groups.items() if not self._has_part_for(key, views)}
+
+    def _has_part_for(self, key: int, views: list[Any]) -> bool:
+        if key in self.lenders or not views:
+            return False
+        root, plain = self._root_for(views[0]), sys.modules["numpy"].ndarray
+        for each in views:
+            is_plain_view = type(each) is plain and each is not root and _place_in(root, each)
+            if not is_plain_view or id(each) in self._buffers:
+                return False
+        if key not in self.parts:
+            self.parts[key] = PartOfBase(root, views)
+        return all(map(self.parts[key].place_of, views))
 
     def _rank_as_lender(self, root: Any) -> tuple[bool, bool, int]:
         return id(root) not in self._buffers, root.flags.owndata, root.nbytes

@@ -56,6 +56,14 @@ def recipe_of_nan(nan: float) -> Recipe:
     return Recipe("nan", name)
 
 
+def _without_mapping(members: dict[str, Any]) -> dict[str, Any]:
+    """A file's mapping stays behind. A masked array has its data's members three times."""
+    if "_mmap" not in members:
+        return dict(members)
+    copies = members.keys() & {"_optinfo", "_basedict"}
+    return members | {name: _without_mapping(members[name]) for name in copies} | {"_mmap": None}
+
+
 def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
     """For those whose own pickles lose something, such as what they share. Else None."""
     numpy, pandas, kind = (
@@ -69,8 +77,8 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
         return None
     if kind is numpy.ndarray:
         return arrays.as_view(value)
-    if kind in (numpy.matrix, numpy.recarray, numpy.ma.MaskedArray):
-        members = dict(vars(value))
+    if kind in (numpy.matrix, numpy.memmap, numpy.recarray, numpy.ma.MaskedArray):
+        members = _without_mapping(vars(value))
         inner = members.pop("_baseclass", numpy.ndarray)
         return (
             "array_as",
@@ -80,6 +88,11 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
         )
     if isinstance(value, numpy.void) and value.dtype.names:  # It is a view of its array.
         return "row", numpy.asarray(value)
+    if kind in (numpy.str_, numpy.bytes_) and value.endswith("\0" if kind is numpy.str_ else b"\0"):
+        return _of_numpy(numpy, value)
+    # Pickle gives the types of `int64` and `uint64` for these.
+    if isinstance(value, numpy.dtype) and value.char in "qQ" and value.names is None:
+        return _of_numpy(numpy, value)
     if kind is numpy.busdaycalendar:
         return "calendar", value.weekmask, value.holidays
     is_of_pandas = pandas and str(kind.__module__).partition(".")[0] == "pandas"
@@ -285,9 +298,8 @@ def _without_notes(state: Any) -> Any:
 
 def _description_of(dtype: Any) -> Any:
     if dtype.names is None:
-        return dtype.subdtype or (
-            dtype.char if dtype.kind in "Tiu" and dtype.isnative else dtype.str
-        )
+        letters = ("" if dtype.isnative else dtype.byteorder) + dtype.char
+        return dtype.subdtype or (letters if dtype.kind in "Tiu" else dtype.str)
     fields = [(*dtype.fields[name], None) for name in dtype.names]
     lists = {
         key: [each[n] for each in fields] for n, key in enumerate(["formats", "offsets", "titles"])
