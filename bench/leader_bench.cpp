@@ -5,7 +5,7 @@
 
 #include "balance/planner.h"
 #include "base/codec.h"
-#include "cluster/replica_news.h"
+#include "cluster/replicas/replica_news.h"
 #include "cluster/trim_plan.h"
 
 namespace chunkwise {

@@ -2,7 +2,7 @@
 # that version's headers, and gets its libpython from the environment that a node starts it in.
 set(CHUNKWISE_PYTHONS "" CACHE STRING "Prefixes of newer Pythons, each with headers and libpython")
 
-set(python_targets cw_cpython cw_frontend cw_driver cw_zygote)
+set(python_targets cw_cpython cw_frontend cw_pass cw_collections cw_driver cw_zygote)
 set(runner_sources "")
 set(runner_includes "")
 set(runner_libraries "")

@@ -6,7 +6,7 @@ function(chunkwise_precompile target)
   if(NOT CHUNKWISE_SANITIZE OR count LESS 5)
     return()
   endif()
-  if(target MATCHES "^cw_(cpython|frontend|driver)$")
+  if(target MATCHES "^cw_(cpython|frontend|pass|collections|driver)$")
     target_precompile_headers(${target} PRIVATE <pybind11/pybind11.h>)
   endif()
   target_precompile_headers(${target} PRIVATE ${ARGN} <fmt/format.h> <algorithm> <chrono> <cmath>

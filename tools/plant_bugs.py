@@ -39,7 +39,7 @@ BUGS = {
     ),
     # Replicas report what they have in memory as synced.
     "trim-early": Patch(
-        "src/cluster/replica_host_progress.cpp",
+        "src/cluster/replicas/replica_host_progress.cpp",
         "synced = std::min(synced, replica->synced());",
         "synced = std::min(synced, replica->complete());",
     ),
@@ -49,12 +49,12 @@ BUGS = {
         "if (file && (!mark || is_ordinary(*file, *mark) || !file->damaged)) return start;",
     ),
     "serve-stale-snapshot": Patch(
-        "src/cluster/snapshots.cpp",
+        "src/cluster/state/snapshots.cpp",
         "co_return pin(stamp, stamp.epoch);",
         "co_return pin(stamp, view_.epoch() ? view_.epoch() : stamp.epoch);",
     ),
     "apply-retry-twice": Patch(
-        "src/cluster/state.cpp",
+        "src/cluster/state/state.cpp",
         "if (!is_new) chunk.skipped.push_back(index);",
         "if (result.batches.back().fate != BatchFate::kCommitted) chunk.skipped.push_back(index);",
     ),

@@ -1,1 +1,1 @@
-chunkwise_library(analysis cw_runtime absl::node_hash_map TEST_LIBRARIES cw_frontend)
+chunkwise_library(analysis cw_runtime absl::node_hash_map)

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "analysis/index_set.h"
-#include "analysis/plan.h"
+#include "plan/plan.h"
 
 namespace chunkwise::analysis {
 

@@ -1,7 +1,7 @@
 #include "balance/executor.h"
 
 #include "base/probe.h"
-#include "cluster/replica_calls.h"
+#include "cluster/replicas/replica_calls.h"
 #include "cluster/spread.h"
 
 namespace chunkwise::balance {

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "balance/plan.h"
-#include "cluster/census.h"
+#include "cluster/members/census.h"
 
 namespace chunkwise::balance {
 

@@ -1,7 +1,7 @@
 #include "cluster/cluster_client.h"
 
 #include "cluster/placement.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 namespace {

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
-#include "cluster/commands.h"
 #include "cluster/settings.h"
+#include "cluster/state/commands.h"
 #include "log/client.h"
 
 namespace chunkwise {

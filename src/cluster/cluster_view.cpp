@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 #include "cluster/spread.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 

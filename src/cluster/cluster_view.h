@@ -8,9 +8,9 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/change_accounts.h"
 #include "cluster/feed.h"
 #include "cluster/settings.h"
+#include "cluster/state/change_accounts.h"
 #include "io/env.h"
 
 namespace chunkwise {

@@ -1,7 +1,7 @@
 #include "cluster/credit_bank.h"
 
 #include "base/probe.h"
-#include "cluster/heartbeats.h"
+#include "cluster/members/heartbeats.h"
 
 namespace chunkwise {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "cluster/credit_window.h"
 #include "cluster/settings.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 

@@ -2,7 +2,7 @@
 // function returns the change to apply, which may be empty, or throws the refusal.
 #pragma once
 
-#include "cluster/commands.h"
+#include "cluster/state/commands.h"
 
 namespace chunkwise {
 

@@ -6,7 +6,7 @@
 // The log's refusals depend on these figures, so to change one takes a new name for WithinRoom.
 #pragma once
 
-#include "cluster/commands.h"
+#include "cluster/state/commands.h"
 
 namespace chunkwise {
 

@@ -4,9 +4,9 @@
 // node's thread only.
 #pragma once
 
-#include "cluster/census.h"
+#include "cluster/members/census.h"
 #include "cluster/settings.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "io/task_group.h"
 #include "log/client.h"
 #include "log/member.h"

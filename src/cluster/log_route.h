@@ -4,7 +4,7 @@
 // tick. For the node's thread only.
 #pragma once
 
-#include "cluster/member_link.h"
+#include "cluster/members/member_link.h"
 #include "log/detour.h"
 #include "log/member.h"
 

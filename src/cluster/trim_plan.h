@@ -1,9 +1,9 @@
 // How far the log may be trimmed, by what the census has heard. A pure function.
 #pragma once
 
-#include "cluster/census.h"
+#include "cluster/members/census.h"
 #include "cluster/settings.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 

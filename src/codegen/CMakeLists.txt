@@ -1,6 +1,4 @@
 llvm_map_components_to_libnames(llvm_libraries X86CodeGen RuntimeDyld ExecutionEngine ScalarOpts
                                 InstCombine Passes)
-chunkwise_library(codegen cw_runtime pcre2-8 xxhash absl::flat_hash_map absl::strings OpenSSL::Crypto z
-                  ${llvm_libraries}
-                  TEST_LIBRARIES cw_frontend)
+chunkwise_library(codegen cw_machine ${llvm_libraries} TEST_LIBRARIES cw_frontend)
 target_include_directories(cw_codegen SYSTEM PRIVATE ${LLVM_INCLUDE_DIRS})

@@ -6,7 +6,7 @@
 #include <llvm/Support/Memory.h>
 
 #include "base/error.h"
-#include "codegen/machine/helpers.h"
+#include "machine/helpers.h"
 
 namespace chunkwise::codegen {
 namespace {

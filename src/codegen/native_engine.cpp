@@ -7,10 +7,10 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "codegen/loader.h"
-#include "codegen/machine/builtins.h"
-#include "codegen/machine/scouting.h"
-#include "codegen/machine/session.h"
-#include "codegen/machine/sinks/passing_keys.h"
+#include "machine/builtins.h"
+#include "machine/scouting.h"
+#include "machine/session.h"
+#include "machine/sinks/passing_keys.h"
 #include "runtime/progress.h"
 
 namespace chunkwise {

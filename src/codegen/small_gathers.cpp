@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "base/optimisation.h"
-#include "codegen/row_bits.h"
+#include "machine/row_bits.h"
 
 namespace chunkwise::codegen {
 namespace {

@@ -1,1 +1,1 @@
-chunkwise_library(driver cw_frontend cw_analysis cw_codegen cw_cpython absl::flat_hash_map)
+chunkwise_library(driver cw_collections)

@@ -5,13 +5,13 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
+#include "collections/demands/set_algebra.h"
+#include "collections/held/held_collection.h"
+#include "collections/held/held_remote.h"
+#include "collections/held/item_pass.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/new_characters.h"
-#include "driver/held/held_collection.h"
-#include "driver/held/held_remote.h"
-#include "driver/held/item_pass.h"
 #include "driver/job_world.h"
-#include "driver/pass/consumer.h"
 #include "driver/plan_cache.h"
 #include "driver/reached_record.h"
 #include "driver/resident_support.h"
@@ -26,9 +26,9 @@
 #include "frontend/interrupt.h"
 #include "frontend/lower/whole_records.h"
 #include "frontend/memory_alarm.h"
-#include "frontend/remote/set_algebra.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
+#include "pass/consumer.h"
 
 namespace chunkwise {
 namespace {

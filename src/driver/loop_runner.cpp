@@ -5,23 +5,23 @@
 
 #include <chrono>
 
-#include "analysis/route/routes.h"
 #include "base/probe.h"
-#include "driver/held/held_loop.h"
-#include "driver/held/solo.h"
-#include "driver/lazy/any_order.h"
-#include "driver/lazy/lazy_pass.h"
-#include "driver/lazy/semi_join.h"
-#include "driver/lazy/sweep.h"
+#include "collections/demands/set_algebra.h"
+#include "collections/held/held_loop.h"
+#include "collections/held/solo.h"
+#include "collections/lazy/any_order.h"
+#include "collections/lazy/lazy_pass.h"
+#include "collections/lazy/semi_join.h"
+#include "collections/lazy/sweep.h"
 #include "driver/picker.h"
 #include "driver/plan_cache.h"
 #include "frontend/hooks/nest_review.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/memory_alarm.h"
-#include "frontend/remote/set_algebra.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
+#include "plan/route/routes.h"
 
 namespace chunkwise {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <chrono>
 
-#include "analysis/write/picking.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/sealed.h"
 #include "frontend/remote/later_uses.h"
+#include "plan/write/picking.h"
 
 namespace chunkwise {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/round.h"
 #include "cpython/records.h"
-#include "driver/pass/picks.h"
+#include "pass/picks.h"
 
 namespace chunkwise {
 

@@ -5,11 +5,11 @@
 #include <map>
 #include <memory>
 
-#include "driver/pass/pass.h"
 #include "driver/result/explain.h"
 #include "driver/table_reader.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/lower/sealed.h"
+#include "pass/pass.h"
 
 namespace chunkwise {
 

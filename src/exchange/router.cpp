@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "cluster/seats.h"
+#include "cluster/members/seats.h"
 
 namespace chunkwise::exchange {
 namespace {

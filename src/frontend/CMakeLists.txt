@@ -1,4 +1,4 @@
-chunkwise_library(frontend cw_analysis cw_cpython)
+chunkwise_library(frontend cw_plan cw_cpython)
 
 chunkwise_embed_python(models containers reductions statistics iterators inner_iterators moments
                        held positions ranks scoring)

@@ -4,8 +4,8 @@
 // has moved, fetches it like any other chunk. For the node's thread only.
 #pragma once
 
-#include "cluster/load_room.h"
-#include "cluster/member_link.h"
+#include "cluster/members/member_link.h"
+#include "cluster/state/load_room.h"
 #include "ingest/disk_share.h"
 #include "ingest/intake.h"
 #include "storage/replica_store.h"

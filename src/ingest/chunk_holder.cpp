@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "ingest/offload.h"
 
 namespace chunkwise {

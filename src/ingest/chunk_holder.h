@@ -3,8 +3,8 @@
 // node's thread only.
 #pragma once
 
-#include "cluster/census.h"
 #include "cluster/cluster_view.h"
+#include "cluster/members/census.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/chunk_files.h"
 #include "ingest/disk_watch.h"

@@ -8,11 +8,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "cluster/census.h"
 #include "cluster/cluster_client.h"
+#include "cluster/members/census.h"
 #include "cluster/settings.h"
 #include "cluster/spread.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "log/member.h"
 
 namespace chunkwise {

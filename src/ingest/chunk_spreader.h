@@ -3,8 +3,8 @@
 // write. For the node's thread only.
 #pragma once
 
-#include "cluster/commands.h"
-#include "cluster/peer_health.h"
+#include "cluster/members/peer_health.h"
+#include "cluster/state/commands.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/transfer.h"
 

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "cluster/credit_bank.h"
-#include "cluster/member_link.h"
+#include "cluster/members/member_link.h"
 
 namespace chunkwise {
 

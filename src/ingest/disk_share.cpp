@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 namespace {
@@ -12,7 +12,7 @@ constexpr Duration kAllowedTime = 10s;
 // A holder that hangs must not hold up writes that the others can take.
 constexpr Duration kPatience = 300ms;
 
-// About half of what it takes once the log has it too (cluster/loads.cpp).
+// About half of what it takes once the log has it too (cluster/state/loads.cpp).
 uint64_t memory_of(const Segment& part) {
   return 1000 + (part.blocks().empty() ? 0 : 6 * part.blocks().front().first_key.bytes.size());
 }

@@ -3,7 +3,7 @@
 // node's thread only.
 #pragma once
 
-#include "cluster/peer_health.h"
+#include "cluster/members/peer_health.h"
 #include "ingest/chunk_holder.h"
 
 namespace chunkwise {

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "cluster/log_route.h"
-#include "cluster/peer_health.h"
+#include "cluster/members/peer_health.h"
 #include "ingest/delivery.h"
 #include "ingest/settings.h"
 

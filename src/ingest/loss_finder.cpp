@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/replica_calls.h"
+#include "cluster/replicas/replica_calls.h"
 #include "ingest/chunk_calls.h"
 
 namespace chunkwise {

@@ -4,7 +4,7 @@
 // For the node's thread only.
 #pragma once
 
-#include "cluster/overseer.h"
+#include "cluster/members/overseer.h"
 
 namespace chunkwise {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 

@@ -5,8 +5,8 @@
 // only.
 #pragma once
 
-#include "cluster/replica_host.h"
-#include "cluster/state.h"
+#include "cluster/replicas/replica_host.h"
+#include "cluster/state/state.h"
 #include "ingest/chunk_holder.h"
 #include "log/member.h"
 

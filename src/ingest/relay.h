@@ -4,7 +4,7 @@
 // becomes one. For the node's thread only.
 #pragma once
 
-#include "cluster/heartbeats.h"
+#include "cluster/members/heartbeats.h"
 #include "ingest/fetcher.h"
 #include "ingest/offers.h"
 

@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "cluster/replica_host.h"
-#include "cluster/seats.h"
+#include "cluster/members/seats.h"
+#include "cluster/replicas/replica_host.h"
 
 namespace chunkwise {
 namespace {

@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "cluster/peer_health.h"
+#include "cluster/members/peer_health.h"
 
 namespace chunkwise {
 

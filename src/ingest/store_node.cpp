@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/admission.h"
 #include "cluster/log_announcer.h"
-#include "cluster/overseer.h"
-#include "cluster/replica_copier.h"
+#include "cluster/members/admission.h"
+#include "cluster/members/overseer.h"
+#include "cluster/replicas/replica_copier.h"
 #include "ingest/bulk_loader.h"
 #include "ingest/copy_counter.h"
 #include "ingest/disk_share.h"

@@ -4,11 +4,11 @@
 
 #include <memory>
 
-#include "cluster/census.h"
 #include "cluster/cluster_client.h"
-#include "cluster/peer_health.h"
-#include "cluster/snapshots.h"
-#include "cluster/streams.h"
+#include "cluster/members/census.h"
+#include "cluster/members/peer_health.h"
+#include "cluster/state/snapshots.h"
+#include "cluster/state/streams.h"
 #include "ingest/local_read.h"
 #include "ingest/settings.h"
 #include "log/member.h"

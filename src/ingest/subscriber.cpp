@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "base/probe.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "ingest/offload.h"
 #include "io/backoff.h"
 

@@ -8,9 +8,9 @@
 // other. For the node's thread only.
 #pragma once
 
-#include "cluster/heartbeats.h"
-#include "cluster/membership.h"
-#include "cluster/replica_host.h"
+#include "cluster/members/heartbeats.h"
+#include "cluster/members/membership.h"
+#include "cluster/replicas/replica_host.h"
 #include "ingest/chunk_holder.h"
 #include "ingest/local_read.h"
 #include "ingest/relay.h"

@@ -5,7 +5,7 @@
 #include "base/checksum.h"
 #include "base/field_bytes.h"
 #include "base/probe.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "ingest/offload.h"
 #include "io/backoff.h"
 

@@ -1,6 +1,6 @@
 #include "jobs/few_records.h"
 
-#include "jobs/piece_queue.h"
+#include "jobs/scheduling/piece_queue.h"
 #include "storage/scanner.h"
 
 namespace chunkwise::jobs {

@@ -3,7 +3,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "jobs/checkpoint/run_watch.h"
 #include "jobs/checkpoint/young_jobs.h"
 #include "jobs/stragglers.h"

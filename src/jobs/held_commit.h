@@ -1,7 +1,8 @@
 // Commits a load that depends on the changes to some keys, with no gap after the last look at them.
 // The log sees no keys, so `check` asks the replicas what has changed, again and again until little
-// is left to ask about. Then the log holds the keys (cluster/key_holds.h), the last few epochs are
-// checked, and the load commits if the hold still stands. If it does not, all goes on from there.
+// is left to ask about. Then the log holds the keys (cluster/state/key_holds.h), the last few
+// epochs are checked, and the load commits if the hold still stands. If it does not, all goes on
+// from there.
 #pragma once
 
 #include "cluster/cluster_client.h"

@@ -6,8 +6,8 @@
 #include "jobs/kept_results.h"
 #include "jobs/page_memory.h"
 #include "jobs/piece_count.h"
-#include "jobs/piece_queue.h"
 #include "jobs/pieces.h"
+#include "jobs/scheduling/piece_queue.h"
 
 namespace chunkwise::jobs {
 

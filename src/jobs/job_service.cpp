@@ -5,12 +5,12 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "cluster/state.h"
-#include "jobs/admission.h"
+#include "cluster/state/state.h"
 #include "jobs/checkpoint/drivers.h"
-#include "jobs/load_shedder.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
+#include "jobs/scheduling/admission.h"
+#include "jobs/scheduling/load_shedder.h"
 
 namespace chunkwise {
 namespace {

@@ -2,7 +2,7 @@
 // only.
 #pragma once
 
-#include "cluster/peer_health.h"
+#include "cluster/members/peer_health.h"
 
 namespace chunkwise::jobs {
 

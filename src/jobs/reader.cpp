@@ -3,12 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
-#include "cluster/seats.h"
+#include "cluster/members/seats.h"
 #include "ingest/offload.h"
 #include "jobs/arguments.h"
-#include "jobs/brief_rounds.h"
 #include "jobs/checkpoint/run_watch.h"
 #include "jobs/pages.h"
+#include "jobs/scheduling/brief_rounds.h"
 #include "jobs/small_runs.h"
 #include "storage/scanner.h"
 

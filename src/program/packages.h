@@ -21,7 +21,7 @@ inline constexpr std::string_view kKeptValue = "_packages.unpickle_kept";
 inline constexpr std::string_view kFixedValue = "_packages.unpickle_fixed";  // A time or a dtype.
 inline constexpr std::string_view kAnyPackageValue = "_packages.any";        // In a Shape only.
 
-// The functions of analysis/write/numpy_addends.h. An int64 beyond the limit is logged as it is,
+// The functions of plan/write/numpy_addends.h. An int64 beyond the limit is logged as it is,
 // since a total of such might wrap round.
 inline constexpr std::string_view kIsWideAddend = "_packages.is_wide_addend";
 inline constexpr std::string_view kPlainAddend = "_packages.plain_addend";

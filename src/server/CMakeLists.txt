@@ -5,7 +5,8 @@ target_link_libraries(cw_api PUBLIC cw_io nlohmann_json::nlohmann_json absl::str
                       PRIVATE absl::time Boost::headers simdjson::simdjson)
 chunkwise_test(api cw_api)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp backup/*.cpp routes/*.cpp streams/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp audit/*.cpp backup/*.cpp http/*.cpp jobs/*.cpp routes/*.cpp
+     streams/*.cpp)
 add_library(cw_server STATIC ${sources})
 target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker absl::time
                       PRIVATE simdjson::simdjson prometheus-cpp-core ${CURL_LIBRARY} ${RDKAFKA_LIBRARY})

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <ranges>
 
-#include "server/api_call.h"
+#include "server/http/api_call.h"
 
 namespace chunkwise {
 namespace {

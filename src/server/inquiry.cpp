@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "server/audit_line.h"
+#include "server/audit/audit_line.h"
 
 namespace chunkwise {
 namespace {

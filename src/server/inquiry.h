@@ -4,7 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "server/api/json.h"
-#include "server/job_calls.h"
+#include "server/jobs/job_calls.h"
 
 namespace chunkwise {
 

@@ -3,7 +3,7 @@
 #include <spdlog/formatter.h>
 #include <spdlog/spdlog.h>
 
-#include "server/job_report.h"
+#include "server/jobs/job_report.h"
 
 namespace chunkwise {
 namespace {

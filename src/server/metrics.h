@@ -3,7 +3,7 @@
 #pragma once
 
 #include "jobs/usage.h"
-#include "server/job_report.h"
+#include "server/jobs/job_report.h"
 
 namespace chunkwise {
 

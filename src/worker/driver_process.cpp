@@ -32,7 +32,7 @@ class NodeLink final : public TableLink, public ScratchSpace {
   uint64_t rough_size() const override { return size_; }
   RoundResult run_round(const RoundRequest& request) override {
     RoundRequest asked = request;
-    // The node chooses for stored tables (jobs/brief_rounds.h).
+    // The node chooses for stored tables (jobs/scheduling/brief_rounds.h).
     if (small_tables_.contains(asked.source.table) && asked.source.sides.empty() &&
         CW_OPTIMISE("brief_programs")) {
       asked.code.program = as_brief(asked.code.program);

@@ -1,4 +1,4 @@
-#include "cluster/change_accounts.h"
+#include "cluster/state/change_accounts.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 namespace {

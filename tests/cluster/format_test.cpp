@@ -5,7 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "io/task.h"
 
 namespace chunkwise {

@@ -1,7 +1,7 @@
 // Which snapshots the log keeps of each table, and what it knows of the changes since.
 #include <gtest/gtest.h>
 
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 namespace chunkwise {
 namespace {

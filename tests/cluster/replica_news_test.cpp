@@ -1,4 +1,4 @@
-#include "cluster/replica_news.h"
+#include "cluster/replicas/replica_news.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "cluster/trim_plan.h"
 
 namespace chunkwise {

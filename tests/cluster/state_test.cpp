@@ -1,5 +1,5 @@
 // The conditions on commands, one at a time, on the bare state machine.
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 
 #include <gtest/gtest.h>
 

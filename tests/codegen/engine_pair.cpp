@@ -7,12 +7,12 @@
 #include <map>
 #include <ranges>
 
-#include "analysis/plan.h"
 #include "base/brief_programs.h"
 #include "base/codec.h"
 #include "codegen/compile.h"
 #include "cpython/embed.h"
 #include "frontend/lower/lower_source.h"
+#include "plan/plan.h"
 #include "program/decimal.h"
 
 namespace chunkwise {

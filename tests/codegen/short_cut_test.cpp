@@ -9,9 +9,9 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "codegen/compile.h"
-#include "codegen/machine/power.h"
-#include "codegen/machine/text/pattern_syntax.h"
 #include "engine_pair.h"
+#include "machine/power.h"
+#include "machine/text/pattern_syntax.h"
 
 namespace chunkwise {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "base/probe.h"
 #include "codegen/compile.h"
-#include "codegen/machine/text/utf8.h"
 #include "engine_pair.h"
 #include "grammar.h"
+#include "machine/text/utf8.h"
 
 namespace chunkwise {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "base/probe.h"
 #include "codegen/compile.h"
-#include "codegen/row_bits.h"
 #include "engine_pair.h"
 #include "grammar.h"
+#include "machine/row_bits.h"
 
 namespace chunkwise {
 namespace {

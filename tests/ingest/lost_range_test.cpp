@@ -1,7 +1,7 @@
 // A range that has lost every copy takes no writes, and can be given up. No old copy counts again.
 #include <gmock/gmock.h>
 
-#include "cluster/replica_calls.h"
+#include "cluster/replicas/replica_calls.h"
 #include "ingest/loss_finder.h"
 #include "ingest/test_cluster.h"
 

@@ -1,5 +1,5 @@
 // Replicas that nothing is written to share one epoch, which must move none that a delivery omits.
-#include "cluster/replica_host.h"
+#include "cluster/replicas/replica_host.h"
 
 #include "ingest/test_cluster.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/replica_calls.h"
+#include "cluster/replicas/replica_calls.h"
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {

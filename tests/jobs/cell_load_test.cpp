@@ -1,4 +1,4 @@
-#include "jobs/cell_load.h"
+#include "jobs/scheduling/cell_load.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Saves into the table that the job reads, while others change it.
 #include <gmock/gmock.h>
 
-#include "cluster/replica_calls.h"
+#include "cluster/replicas/replica_calls.h"
 #include "jobs/job_cluster.h"
 
 namespace chunkwise {

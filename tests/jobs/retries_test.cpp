@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/probe.h"
-#include "cluster/replica_calls.h"
+#include "cluster/replicas/replica_calls.h"
 #include "jobs/job_cluster.h"
 
 namespace chunkwise {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "analysis/route/logs.h"
+#include "plan/route/logs.h"
 #include "program/compare.h"
 #include "program/packing.h"
 #include "program/sort_key.h"

@@ -4,7 +4,7 @@
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/times.h"
-#include "codegen/machine/builtins.h"
+#include "machine/builtins.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

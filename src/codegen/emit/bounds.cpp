@@ -12,7 +12,7 @@
 
 #include "base/optimisation.h"
 #include "codegen/emit/lanes.h"
-#include "codegen/machine/helpers.h"
+#include "machine/helpers.h"
 
 namespace chunkwise::codegen {
 namespace {

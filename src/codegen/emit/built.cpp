@@ -2,8 +2,8 @@
 
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
-#include "codegen/machine/builtins.h"
-#include "codegen/machine/helpers.h"
+#include "machine/builtins.h"
+#include "machine/helpers.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

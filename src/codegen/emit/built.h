@@ -1,10 +1,10 @@
-// Library objects that are spread over registers (codegen/built_forms.h).
+// Library objects that are spread over registers (machine/built_forms.h).
 #pragma once
 
 #include <llvm/IR/InstrTypes.h>
 
-#include "codegen/built_forms.h"
 #include "codegen/emit/flow.h"
+#include "machine/built_forms.h"
 
 namespace chunkwise::codegen {
 

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "codegen/emit/unsupported.h"
-#include "codegen/machine/helpers.h"
+#include "machine/helpers.h"
 
 namespace chunkwise::codegen {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <string_view>
 
-#include "codegen/abi.h"
+#include "machine/abi.h"
 
 // Objects have a base class, but one compiler lays them out for both sides.
 #pragma clang diagnostic ignored "-Winvalid-offsetof"

@@ -5,7 +5,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/tables.h"
-#include "codegen/machine/objects.h"
+#include "machine/objects.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

@@ -6,7 +6,7 @@
 #include "base/decimal_word.h"
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
-#include "codegen/machine/decimal_context.h"
+#include "machine/decimal_context.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

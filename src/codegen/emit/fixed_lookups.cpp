@@ -3,8 +3,8 @@
 #include "base/optimisation.h"
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
-#include "codegen/machine/text_sets.h"
-#include "codegen/machine/word_indexes.h"
+#include "machine/text_sets.h"
+#include "machine/word_indexes.h"
 
 namespace chunkwise::codegen {
 namespace {

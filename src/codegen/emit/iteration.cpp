@@ -3,7 +3,7 @@
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_operations.h"
-#include "codegen/machine/iterate.h"
+#include "machine/iterate.h"
 
 namespace chunkwise::codegen {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "codegen/abi.h"
+#include "machine/abi.h"
 
 namespace chunkwise::codegen {
 

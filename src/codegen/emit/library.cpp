@@ -7,7 +7,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/tables.h"
 #include "codegen/emit/times.h"
-#include "codegen/machine/builtins.h"
+#include "machine/builtins.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

@@ -4,7 +4,7 @@
 #include <numbers>
 
 #include "codegen/emit/emitters.h"
-#include "codegen/machine/helpers.h"
+#include "machine/helpers.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

@@ -1,5 +1,5 @@
 // Records, the job's own objects and functions, and calls whose target is a value.
-#include "codegen/machine/objects.h"
+#include "machine/objects.h"
 
 #include <algorithm>
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "codegen/machine/objects.h"
+#include "machine/objects.h"
 
 namespace chunkwise::codegen {
 namespace {

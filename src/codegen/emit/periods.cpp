@@ -4,8 +4,8 @@
 #include <llvm/IR/IntrinsicInst.h>
 
 #include "base/optimisation.h"
-#include "codegen/machine/helpers.h"
-#include "codegen/machine/period_tables.h"
+#include "machine/helpers.h"
+#include "machine/period_tables.h"
 
 namespace chunkwise::codegen {
 namespace {

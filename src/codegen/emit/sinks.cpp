@@ -6,7 +6,7 @@
 #include "codegen/emit/groups_ahead.h"
 #include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
-#include "codegen/machine/objects.h"
+#include "machine/objects.h"
 
 namespace chunkwise::codegen {
 namespace {

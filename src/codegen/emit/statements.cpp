@@ -6,7 +6,7 @@
 #include "codegen/emit/entry_runs.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/unsupported.h"
-#include "codegen/machine/iterate.h"
+#include "machine/iterate.h"
 #include "program/op_traits.h"
 #include "program/operations.h"
 

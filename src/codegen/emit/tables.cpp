@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/optimisation.h"
-#include "codegen/machine/objects.h"
+#include "machine/objects.h"
 
 namespace chunkwise::codegen {
 namespace {

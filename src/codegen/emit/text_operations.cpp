@@ -6,7 +6,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
-#include "codegen/machine/builtins.h"
+#include "machine/builtins.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

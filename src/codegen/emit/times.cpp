@@ -7,8 +7,8 @@
 #include "codegen/emit/calendar.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/periods.h"
-#include "codegen/machine/builtins.h"
-#include "codegen/machine/objects.h"
+#include "machine/builtins.h"
+#include "machine/objects.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

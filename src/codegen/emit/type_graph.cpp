@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "codegen/abi.h"
-#include "codegen/built_forms.h"
 #include "codegen/emit/unsupported.h"
+#include "machine/abi.h"
+#include "machine/built_forms.h"
 
 namespace chunkwise::codegen {
 namespace {

@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "codegen/cell.h"
+#include "machine/cell.h"
 #include "program/program.h"
 
 namespace chunkwise::codegen {

@@ -2,7 +2,7 @@
 // outside a kernel, so the other engine and the driver keep the program as it was.
 #pragma once
 
-#include "codegen/abi.h"
+#include "machine/abi.h"
 
 namespace chunkwise::codegen {
 

@@ -1,4 +1,4 @@
-"""Sums of NumPy's numbers, as sums of plain ones (analysis/write/numpy_addends.h)."""
+"""Sums of NumPy's numbers, as sums of plain ones (plan/write/numpy_addends.h)."""
 
 from typing import Any
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "analysis/plan.h"
 #include "base/job.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

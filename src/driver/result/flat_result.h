@@ -2,7 +2,7 @@
 // records. It can be saved without becoming objects. For the driver's thread only.
 #pragma once
 
-#include "driver/held/held_remote.h"
+#include "collections/held/held_remote.h"
 #include "driver/result/result_entries.h"
 
 namespace chunkwise {

@@ -1,7 +1,7 @@
 #include "driver/result/result_entries.h"
 
 #include "base/size_cap.h"
-#include "driver/held/held_remote.h"
+#include "collections/held/held_remote.h"
 #include "frontend/remote/stand_in.h"
 
 namespace chunkwise {

@@ -5,6 +5,10 @@
 #include <array>
 
 #include "base/error.h"
+#include "collections/demands/algebra.h"
+#include "collections/demands/by_position.h"
+#include "collections/demands/ranks.h"
+#include "collections/demands/spread.h"
 #include "cpython/convert.h"
 #include "cpython/internals.h"
 #include "cpython/nans.h"
@@ -19,11 +23,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/hooks/texts.h"
 #include "frontend/place.h"
-#include "frontend/remote/algebra.h"
-#include "frontend/remote/by_position.h"
 #include "frontend/remote/hooks.h"
-#include "frontend/remote/ranks.h"
-#include "frontend/remote/spread.h"
 #include "frontend/scoped.h"
 #include "frontend/source/rare_features.h"
 #include "frontend/text_of.h"

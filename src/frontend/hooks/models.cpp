@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "collections/demands/summaries.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/versioned_sum.h"
-#include "frontend/remote/summaries.h"
 #include "frontend/source/scopes.h"
 
 namespace chunkwise {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "analysis/lazy/results.h"
-#include "analysis/survey.h"
 #include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/questions.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/source/scopes.h"
+#include "transform/lazy/results.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 namespace {

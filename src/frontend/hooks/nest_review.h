@@ -2,8 +2,8 @@
 // that nothing could tell. For the driver's thread only.
 #pragma once
 
-#include "analysis/plan.h"
 #include "frontend/lower/lower.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "analysis/infer/inferrer.h"
-#include "analysis/lazy/results.h"
-#include "analysis/survey.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
+#include "transform/lazy/results.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 namespace {

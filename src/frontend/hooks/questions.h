@@ -4,9 +4,9 @@
 // For the driver's thread only.
 #pragma once
 
-#include "analysis/plan.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lower.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

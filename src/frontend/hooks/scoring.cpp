@@ -3,12 +3,12 @@
 #include "base/error.h"
 #include "base/optimisation.h"
 #include "base/text.h"
+#include "collections/demands/spread.h"
 #include "cpython/convert.h"
 #include "cpython/packages.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
-#include "frontend/remote/spread.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {

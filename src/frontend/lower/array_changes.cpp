@@ -7,9 +7,9 @@
 #include "analysis/edit.h"
 #include "analysis/infer/inferrer.h"
 #include "analysis/liveness.h"
-#include "analysis/survey.h"
 #include "base/optimisation.h"
 #include "program/packages.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 namespace {

@@ -3,11 +3,11 @@
 #include <set>
 
 #include "analysis/edit.h"
-#include "analysis/survey.h"
 #include "base/optimisation.h"
 #include "frontend/lower/array_changes.h"
 #include "program/operations.h"
 #include "program/packages.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 namespace {

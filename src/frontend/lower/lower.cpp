@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "analysis/survey.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/text.h"
@@ -22,6 +21,7 @@
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
 #include "program/operations.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 namespace {

@@ -8,13 +8,13 @@
 #include <variant>
 #include <vector>
 
-#include "analysis/plan.h"
 #include "cpython/convert.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/lower/outputs.h"
 #include "frontend/place.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/spot.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

@@ -2,9 +2,9 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
-#include "analysis/route/sides.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/remote/stand_in.h"
+#include "plan/route/sides.h"
 #include "program/operations.h"
 
 namespace chunkwise {

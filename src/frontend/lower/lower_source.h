@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "analysis/plan.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

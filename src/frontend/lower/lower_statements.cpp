@@ -142,7 +142,7 @@ void Lowerer::statement(const Node& node) {
 }
 
 // The driver works out the value. The stop is preceded by reads of this turn's locals that it will
-// use, so that what they were made from is kept for it (analysis/normalize/stops.cpp).
+// use, so that what they were made from is kept for it (transform/normalize/stops.cpp).
 void Lowerer::return_in_driver(const Node& node) {
   const auto read = [&](const auto& self, const Operand& value) -> void {
     stop_reads_state_ |= value.form == Form::kClosure || value.form == Form::kGenerator;

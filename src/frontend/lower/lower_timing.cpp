@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
-#include "analysis/survey.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/sequence_uses.h"
 #include "program/operations.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 namespace {

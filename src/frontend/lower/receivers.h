@@ -16,8 +16,8 @@
 #include <set>
 #include <vector>
 
-#include "analysis/plan.h"
-#include "analysis/survey.h"
+#include "plan/plan.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 

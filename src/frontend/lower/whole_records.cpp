@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
-#include "analysis/specialise/specialise.h"
-#include "analysis/survey.h"
 #include "base/optimisation.h"
 #include "base/text.h"
 #include "program/operations.h"
+#include "transform/specialise/specialise.h"
+#include "transform/survey.h"
 
 namespace chunkwise {
 namespace {

@@ -3,7 +3,7 @@
 // keeps that dict in registers, and the columns that nothing needs are never read.
 #pragma once
 
-#include "analysis/plan.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

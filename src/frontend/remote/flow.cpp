@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "frontend/remote/by_position.h"
+#include "collections/demands/by_position.h"
 #include "frontend/remote/operators.h"
 #include "frontend/scoped.h"
 #include "frontend/source/scopes.h"

@@ -5,9 +5,9 @@
 #include <functional>
 #include <map>
 
-#include "analysis/plan.h"
 #include "cpython/convert.h"
 #include "frontend/remote/remote.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

@@ -3,12 +3,12 @@
 #include <array>
 
 #include "base/error.h"
+#include "collections/demands/algebra.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/record_dicts.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
-#include "frontend/remote/algebra.h"
 #include "frontend/remote/operators.h"
 #include "frontend/remote/spot.h"
 #include "frontend/text_of.h"

@@ -1,9 +1,10 @@
-// Remote entries that a recipe would compute (driver/lazy/recipe.h). For the driver's thread only.
+// Remote entries that a recipe would compute (collections/lazy/recipe.h). For the driver's thread
+// only.
 #pragma once
 
-#include "analysis/plan.h"
 #include "cpython/convert.h"
 #include "frontend/remote/remote.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

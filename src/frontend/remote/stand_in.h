@@ -10,8 +10,8 @@
 #include <string>
 
 #include "base/job.h"
+#include "collections/demands/look_ahead.h"
 #include "frontend/native_type.h"
-#include "frontend/remote/look_ahead.h"
 #include "frontend/remote/remote.h"
 
 namespace chunkwise {

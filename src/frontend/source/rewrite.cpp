@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "collections/demands/by_position.h"
 #include "frontend/hooks/scoring.h"
-#include "frontend/remote/by_position.h"
 #include "frontend/remote/operators.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"

@@ -2,7 +2,7 @@
 // records as pages: packed, then compressed. A restore is a bulk load of those pages.
 
 #include "base/compression.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "jobs/placeholder.h"
 #include "server/api/backup_page.h"
 #include "server/routes/client_numbers.h"

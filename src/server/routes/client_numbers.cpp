@@ -1,6 +1,6 @@
 #include "server/routes/client_numbers.h"
 
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "server/sha256.h"
 
 namespace chunkwise::routes {

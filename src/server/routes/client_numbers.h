@@ -2,7 +2,7 @@
 // user has numbers of their own on each table.
 #pragma once
 
-#include "server/api_call.h"
+#include "server/http/api_call.h"
 
 namespace chunkwise::routes {
 

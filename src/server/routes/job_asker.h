@@ -3,7 +3,7 @@
 // node's thread only.
 #pragma once
 
-#include "server/api_call.h"
+#include "server/http/api_call.h"
 
 namespace chunkwise::routes {
 

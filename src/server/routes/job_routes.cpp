@@ -5,7 +5,7 @@
 
 #include "base/built_in_support.h"
 #include "base/checksum.h"
-#include "server/job_request.h"
+#include "server/jobs/job_request.h"
 #include "server/routes/job_asker.h"
 #include "server/routes/routes.h"
 

@@ -1,6 +1,6 @@
 #include "server/routes/page_room.h"
 
-#include "cluster/load_room.h"
+#include "cluster/state/load_room.h"
 
 namespace chunkwise::routes {
 namespace {

@@ -1,8 +1,8 @@
-// Keeps a page that waits for room (cluster/load_room.h) from holding up other requests. For the
-// node's thread only.
+// Keeps a page that waits for room (cluster/state/load_room.h) from holding up other requests. For
+// the node's thread only.
 #pragma once
 
-#include "server/api_call.h"
+#include "server/http/api_call.h"
 
 namespace chunkwise::routes {
 

@@ -2,7 +2,7 @@
 // sent when it starts. For the node's thread only.
 #pragma once
 
-#include "server/api_call.h"
+#include "server/http/api_call.h"
 
 namespace chunkwise::routes {
 

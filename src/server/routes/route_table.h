@@ -1,7 +1,7 @@
 // Which handler answers which request, and who may make it.
 #pragma once
 
-#include "server/api_call.h"
+#include "server/http/api_call.h"
 
 namespace chunkwise {
 

@@ -1,7 +1,7 @@
 // The handlers of the client API, one for each row of docs/http-api.md. For the node's thread only.
 #pragma once
 
-#include "server/listing.h"
+#include "server/http/listing.h"
 
 namespace chunkwise::routes {
 

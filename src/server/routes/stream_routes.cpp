@@ -2,7 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "server/routes/routes.h"
 #include "server/streams/backlog_age.h"
 #include "server/streams/stream_batch.h"

@@ -1,5 +1,5 @@
 #include "base/probe.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
 #include "server/routes/client_numbers.h"

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/probe.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "io/backoff.h"
 #include "server/api/packed.h"
 

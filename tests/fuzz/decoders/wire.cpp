@@ -1,7 +1,7 @@
 // Frames, and messages from peers, drivers and workers.
 
-#include "cluster/commands.h"
 #include "cluster/feed.h"
+#include "cluster/state/commands.h"
 #include "fuzz/decoders/harness.h"
 #include "fuzz/decoders/records.h"
 #include "io/real/frames.h"

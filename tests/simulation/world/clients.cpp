@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/probe.h"
-#include "cluster/member_link.h"
+#include "cluster/members/member_link.h"
 
 namespace chunkwise::simulation {
 namespace {

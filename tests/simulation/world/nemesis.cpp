@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "cluster/replica_calls.h"
+#include "cluster/replicas/replica_calls.h"
 
 namespace chunkwise::simulation {
 namespace {

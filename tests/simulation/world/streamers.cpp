@@ -1,7 +1,7 @@
 #include "simulation/world/streamers.h"
 
 #include "base/probe.h"
-#include "cluster/state.h"
+#include "cluster/state/state.h"
 #include "simulation/world/clients.h"
 
 namespace chunkwise::simulation {

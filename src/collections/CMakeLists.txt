@@ -1,0 +1,1 @@
+chunkwise_library(collections cw_pass)

@@ -1,0 +1,45 @@
+// A held collection's entries one by one, in the order of its table. For the driver's thread only.
+#pragma once
+
+#include <optional>
+
+#include "collections/held/held_collection.h"
+
+namespace chunkwise {
+
+// Fresh objects. A list's entry has no key, and a set's has no value.
+struct Entry {
+  py::object key;
+  py::object value;
+};
+
+class EntryReader {
+ public:
+  // `scattered` is as for a PageRequest. Pages start at `first_page` rows, and grow.
+  EntryReader(HeldCollection::Ptr held, KeySet keys, uint64_t first_page, bool scattered = false);
+
+  // Goes to the next row; false at the end. Throws the link's errors.
+  bool advance();
+
+  Entry entry();
+  // Its parts as values, unbound where it lacks them; and the position.
+  Value key() const;
+  Value value() const;
+  int64_t position() const;
+  Key row_key() const;
+  // The keys after this row's.
+  KeySet remaining() const;
+
+ private:
+  HeldCollection::Ptr held_;
+  Definitions definitions_;
+  KeySet keys_;
+  KeySet unread_;
+  uint64_t page_rows_;
+  bool scattered_;
+  RecordBatch page_;
+  ColumnBatch view_;
+  size_t next_row_ = 0;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,197 @@
+#include "collections/held/held_collection.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/probe.h"
+#include "base/size_cap.h"
+#include "collections/held/row_pass.h"
+#include "cpython/objects.h"
+#include "frontend/remote/stand_in.h"
+#include "pass/outlets.h"
+#include "program/value_head.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr SizeCap kPageRows{1 << 16};
+
+Type type_in(const RowFormat& format, const std::optional<Packing>& packing) {
+  return packing ? type_of(*packing, format.schema) : Type();
+}
+
+void for_each_page(const HeldCollection& held,
+                   const std::function<void(const ColumnBatch&)>& visit) {
+  const Schema& schema = held.format.schema;
+  for (std::optional<Key> from = Key(); from;) {
+    const Page page =
+        held.table->read_page({KeySet(KeyInterval{*from}), schema.all_columns(), kPageRows});
+    visit(page.records.view(schema));
+    from = page.resume;
+  }
+}
+
+void append_encoding(Bytes& out, const Packing& packing, const HeldShape& shape,
+                     const ColumnBatch& batch, size_t row) {
+  const Schema& schema = shape.format.schema;
+  const Whole& whole = packing.whole;
+  if (whole.kind == Kind::kRecord || whole.kind == Kind::kBuilt) {
+    out += encode(unpack(packing, schema, batch, row));
+  } else if (!packing.column && !whole.is_union()) {
+    const bool renumbers = whole.kind == Kind::kObject && !shape.classes.empty();
+    ValueHead{whole.kind,
+              renumbers ? shape.classes.at(whole.number) : whole.number,
+              {},
+              static_cast<uint32_t>(packing.items.size() + whole.names.size())}
+        .append_to(out);
+    for (size_t i = 0; i < packing.items.size(); ++i) {
+      if (!whole.names.empty()) ValueHead{Kind::kStr, 0, whole.names[i]}.append_to(out);
+      append_encoding(out, packing.items[i], shape, batch, row);
+    }
+  } else if (!packing.boxed) {
+    const Value scalar = unpack(packing, schema, batch, row);
+    ValueHead{scalar.kind(), scalar.number(), scalar.text()}.append_to(out);
+  } else if (shape.classes.empty()) {
+    out +=
+        std::get<std::string_view>(batch.columns[*packing.column].field(ColumnType::kBytes, row));
+  } else {
+    out += encode(renumber_classes(unpack(packing, schema, batch, row), shape.classes));
+  }
+}
+
+struct Entry {
+  int64_t position = 0;
+  py::object key;
+  py::object value;
+};
+
+std::vector<Entry> read_entries(const HeldCollection& held) {
+  const RowFormat& format = held.format;
+  Definitions definitions{.records = held.records, .classes = held.classes};
+  std::vector<Entry> entries;
+  entries.reserve(held.size());
+  for_each_page(held, [&](const ColumnBatch& batch) {
+    for (size_t row = 0; row < batch.size; ++row) {
+      const auto read = [&](const std::optional<Packing>& packing) {
+        return packing ? to_python(unpack(*packing, format.schema, batch, row), definitions)
+                       : py::object();
+      };
+      entries.push_back({static_cast<const int64_t*>(batch.columns[format.position].values)[row],
+                         read(format.key), read(format.value)});
+    }
+  });
+  if (!held.in_order) std::ranges::sort(entries, {}, &Entry::position);
+  return entries;
+}
+
+}  // namespace
+
+HeldShape shape_of(const HeldCollection& held, Definitions& definitions) {
+  HeldShape shape{.empty = to_value(held.specimen, definitions),
+                  .key = type_in(held.format, held.format.key),
+                  .value = type_in(held.format, held.format.value),
+                  .format = held.format,
+                  .size = held.size()};
+  std::vector<uint32_t> numbers(held.classes.size());
+  bool is_renumbered = false;
+  const auto note_class = [&](const Shape& part) {
+    if (part.kind != Kind::kObject) return false;
+    const py::object& type = held.classes.at(part.number);
+    const auto known =
+        std::ranges::find_if(definitions.classes, [&](auto& c) { return c.is(type); });
+    numbers[part.number] = known != definitions.classes.end() ? known - definitions.classes.begin()
+                                                              : definitions.add_class(type);
+    is_renumbered |= numbers[part.number] != part.number;
+    return false;
+  };
+  has_shape(shape.key, note_class);
+  has_shape(shape.value, note_class);
+  if (!is_renumbered) return shape;
+  shape.key = renumber_classes(shape.key, numbers);
+  shape.value = renumber_classes(shape.value, numbers);
+  shape.classes = std::move(numbers);
+  return shape;
+}
+
+GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, const KeySet& keys) {
+  RowPass pass(held, {.name = "the entries", .operands = uint32_t(schema.columns.size())});
+  pass.emit_row();
+  GatherRequest request{.schema = schema};
+  for (const WrittenRun& written : pass.run({output_of_copies(schema)}, keys).runs) {
+    request.runs.push_back(written.run);
+  }
+  return request;
+}
+
+HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held) {
+  if (held->in_order) return held;
+  CW_PROBE("a held collection was put in order");
+  auto ordered = std::make_shared<HeldCollection>(*held);
+  ordered->in_order = true;
+  Schema& schema = ordered->format.schema;
+  schema.key = {held->format.position};
+  ordered->table = ScratchLink::gather(*held->job, copy_of_rows(*held, schema, KeySet::all()));
+  return ordered;
+}
+
+HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableLink& job) {
+  CW_PROBE("a constant was uploaded");
+  const auto items = entries.items();
+  const size_t stride = format.value ? 2 : 1;
+  std::optional<Packing> value = format.value;
+  GatherRequest request{.schema = format.schema, .beside = ScratchId()};
+  for (size_t next = 0; next < items.size();) {
+    RecordBatch rows = RecordBatch::with_all_columns(format.schema);
+    for (; next < items.size() && rows.size < kPageRows; next += stride, ++rows.size) {
+      rows.columns[format.position].append(static_cast<int64_t>(next));
+      CW_CHECK(append_value(rows.columns[0], items[next]));
+      CW_CHECK(!value || pack(*value, items[next + 1], rows));
+    }
+    request.runs.push_back(job.scratch()->write(format.schema, std::move(rows)));
+  }
+  return std::make_shared<HeldCollection>(
+      HeldCollection{.job = &job, .table = ScratchLink::gather(job, request), .format = format});
+}
+
+Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
+  CW_PROBE("a held collection was sent whole");
+  const HeldCollection::Ptr source = copy.in_order ? put_in_order(held) : held;
+  const RowFormat& format = source->format;
+  const std::span<const Value> factory = copy.shape.empty.items();
+  const uint64_t items = source->size() * (format.key && format.value ? 2 : 1) + factory.size();
+  Bytes bytes;
+  bytes.reserve(source->table->table().bytes + items * (1 + sizeof(int64_t)));
+  ValueHead{.kind = copy.shape.empty.kind(), .items = static_cast<uint32_t>(items)}.append_to(
+      bytes);
+  for_each_page(*source, [&](const ColumnBatch& batch) {
+    for (size_t row = 0; row < batch.size; ++row) {
+      if (format.key) append_encoding(bytes, *format.key, copy.shape, batch, row);
+      if (format.value) append_encoding(bytes, *format.value, copy.shape, batch, row);
+    }
+  });
+  return factory.empty() ? std::move(bytes) : std::move(bytes += encode(factory[0]));
+}
+
+void fill(const HeldCollection& held, py::handle container) {
+  CW_PROBE("a held collection was filled");
+  const CollectorPaused paused;
+  const std::vector<Entry> entries = read_entries(held);
+  PyObject* const raw = container.ptr();
+  // An emptied set is laid out as a new one, which one that is merely empty need not be.
+  if (py::len(container) > 0) container.attr("clear")();
+  for (const auto& [position, key, value] : entries) {
+    const int failed = !key     ? PyList_Append(raw, value.ptr())
+                       : !value ? PySet_Add(raw, key.ptr())
+                                : PyObject_SetItem(raw, key.ptr(), value.ptr());
+    if (failed != 0) throw py::error_already_set();
+  }
+}
+
+void Holding::complete(VariableIndex variable, StandIn& stand_in) const {
+  const auto item = open_items.find(variable);
+  if (item == open_items.end()) return;
+  CW_PROBE("driver.held_with_open_item");
+  stand_in.append(item->second);
+}
+
+}  // namespace chunkwise

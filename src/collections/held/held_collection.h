@@ -1,0 +1,113 @@
+// A dict, set or list that stays in the cluster, as the rows of a scratch table. It never changes:
+// a pass that changes it makes another. For the driver's thread only.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cpython/convert.h"
+#include "pass/scratch_link.h"
+#include "pass/sieves.h"
+#include "plan/plan.h"
+#include "runtime/outputs.h"
+
+namespace chunkwise {
+
+class StandIn;
+struct LogRoute;
+struct StreamContext;
+
+struct HeldCollection {
+  using Ptr = std::shared_ptr<const HeldCollection>;
+
+  TableLink* job = nullptr;  // The link to the job's own table.
+  ScratchLink::Ptr table;
+  RowFormat format;
+  bool in_order = false;       // Positions rise with the table's key.
+  int64_t position_bound = 0;  // Above every position, and none is negative.
+
+  py::object specimen;  // An empty container of the same type, and with the same factory.
+  // The job's classes, as the encoded objects number them.
+  std::vector<py::object> classes;
+  const RecordClass* records = nullptr;
+
+  // What censuses have found, by the numbers of their tables. Its copies share them.
+  using Censuses = std::map<std::vector<uint64_t>, std::map<uint32_t, int64_t>>;
+  std::shared_ptr<Censuses> censuses = std::make_shared<Censuses>();
+
+  uint64_t size() const { return table->table().rows; }
+};
+
+// For VariableFacts::held and LoweredLoop::source. It lists the classes that it needs in
+// `definitions`, as to_value does.
+HeldShape shape_of(const HeldCollection& held, Definitions& definitions);
+
+// Copies the rows in `keys` to runs of `schema`, which differs from the table's in its key at most.
+GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, const KeySet& keys);
+
+// The same collection in a table whose key order is its own: `held` itself if that is so already.
+// A loop over a collection reads this one, but only the other can be looked into by key.
+HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held);
+
+// Puts the entries of a dict or set in a table, which serves only as a side.
+HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableLink& job);
+
+// Replaces what is in `container`, which has the specimen's type, with fresh copies of the entries.
+void fill(const HeldCollection& held, py::handle container);
+
+// The encoding of all of it as one Value.
+Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
+
+// A log that has proved too large for the driver.
+struct LargeLog {
+  const Plan* plan = nullptr;  // That is running, which may stand in for the loop's own.
+  const Log* log = nullptr;
+  const LogRoute* route = nullptr;
+  std::vector<CallSighting> seen;  // By the pieces that found that out.
+};
+
+// What a pass needs to read and make held collections.
+struct Holding {
+  // State with more entries than this stays in the cluster if it can.
+  static inline uint64_t threshold = 200'000;
+
+  // The link to the job's own table. Without one, or without its scratch space, nothing is held.
+  TableLink* job = nullptr;
+  // Before the pass, the variables that have VariableFacts::held. Afterwards, also those that the
+  // pass has left held; their objects in the driver have not been changed.
+  std::map<VariableIndex, HeldCollection::Ptr> variables;
+
+  // Afterwards: for a list among those, a last item that its rows lack, as it was still changing
+  // when the pass ended. Without `takes_open_items`, a pass that would leave one is withdrawn.
+  std::map<VariableIndex, py::object> open_items;
+  bool takes_open_items = false;
+  // For the stand-in that has just been given the variable's rows.
+  void complete(VariableIndex variable, StandIn& stand_in) const;
+
+  std::map<VariableIndex, Value> copies;  // Their encodings, once a stage has needed them.
+
+  // Afterwards: the values that were left held in dicts with a VariableFacts::held_depth. The
+  // keys lead to an empty container.
+  struct Group {
+    VariableIndex variable = 0;
+    py::tuple keys;
+    HeldCollection::Ptr held;
+    bool is_in_family = false;  // Then `held` has the rows of all, which come in turn (census.h).
+  };
+  std::vector<Group> groups;
+
+  // What the job's earlier passes have found too large, by their programs.
+  std::map<Bytes, Misfit>* lessons = nullptr;
+  Sieves* sieves = nullptr;
+  // Asked before the first stage writes rows. If it says no, the pass is withdrawn.
+  using Review = std::function<bool(std::span<const LargeLog>)>;
+  Review review;
+  bool must_finish = false;    // It is withdrawn if it stops, too.
+  int64_t position_bound = 0;  // That of a source whose rows are out of order.
+  const StreamContext* stream = nullptr;
+  int hot_keys_around = 0;   // Those that the pass is a part of (hot/hot_key.h).
+  bool reads_again = false;  // The job seems to make more passes over its table.
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,30 @@
+// Splits the records of one leading key whose state grows, where a lane would hand all of that
+// state from piece to piece, or whose state is a fold that forecasts may not find. docs/groups.md
+// has the argument.
+//
+// The key's part of the loop is planned as a loop of its own (transform/groups/excerpts.h), and
+// comes to ordinary links of the pass. It changes none of the job's objects, so wherever it cannot
+// go on, a lane can. For the driver's thread only.
+#pragma once
+
+#include "pass/outlets.h"
+#include "pass/rounds.h"
+
+namespace chunkwise {
+
+// The pass that the key is a part of.
+struct HotPass {
+  const Plan& plan;
+  Rounds& rounds;
+  TableLink& table;
+  PassContext& context;
+  std::string& why_partly;  // Set if much of the work is done in one place.
+};
+
+// The pass's rounds must outlive the result.
+SplitKey split_hot_key(const HotPass& pass, const HotKey& key);
+
+// After the rounds: says so if a key that was worth splitting has gone along a lane.
+void report_lanes(const HotPass& pass);
+
+}  // namespace chunkwise

@@ -1,0 +1,29 @@
+// Only one place can work out the order of a large set. So a loop whose turns commute
+// (transform/lazy/commuting.h) goes through the members as they lie, and the order of what it fills
+// is never computed. If the job turns out to need that, it starts again. For the driver's thread
+// only.
+#pragma once
+
+#include "collections/held/held_loop.h"
+#include "transform/lazy/commuting.h"
+
+namespace chunkwise {
+
+// The loop must go through its source in order. Its variables have not been changed.
+struct NeedsOrder {};
+
+class AnyOrder {
+ public:
+  // Prepares the loop for its plan. Throws NeedsOrder. All must outlive this.
+  AnyOrder(const StreamContext& context, LiveLoop& loop, const HeldSource& source);
+
+  // After a pass that did not stop.
+  void commit() const;
+
+ private:
+  const StreamContext& context_;
+  LiveLoop& loop_;
+  Commuting commuting_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,188 @@
+#include "collections/lazy/recipe.h"
+
+#include <chrono>
+
+#include "base/probe.h"
+#include "collections/held/held_remote.h"
+#include "driver/loop_runner.h"
+#include "driver/plan_cache.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/memory_alarm.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/scoped.h"
+#include "pass/outlets.h"
+#include "transform/lazy/restrict.h"
+
+namespace chunkwise {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+bool may_try_again(const PassFailed& failure) {
+  return failure.remedy == PassFailed::Remedy::kMoreCaution ||
+         failure.remedy == PassFailed::Remedy::kNoRegrouping;
+}
+
+}  // namespace
+
+void learn_size(Estimate& estimate, std::span<const LargeLog> logs) {
+  for (const LargeLog& large : logs) {
+    double calls = 0;
+    for (const CallSighting& seen : large.seen) {
+      calls += double(estimate.records) * double(seen.calls) / double(seen.records);
+    }
+    const auto foreseen = static_cast<uint64_t>(std::min(calls, 0x1p56));
+    estimate.rows = estimate.rows.value_or(0) + std::max(foreseen, most_rows_of(*large.log));
+    estimate.is_regrouped |=
+        large.route->way != LogRoute::Way::kHeld && !large.route->is_at_leading_key;
+  }
+}
+
+std::string Recipe::ban_of(const LoweredLoop& loop) {
+  return fmt::format("<recipe of {}:{}>", loop.program.files.front(), loop.line.line);
+}
+
+Recipe::Recipe(const StreamContext& context, const LiveLoop& live, Parts parts)
+    : context_(context),
+      parts_(std::move(parts)),
+      definitions_(live.definitions),
+      code_(live, Inputs::kCodeOnly),
+      constants_(parts_.loop.facts.size()) {
+  for (const LazyResult& result : results().lazy) {
+    names_.push_back(live.spots.at(result.variable).name());
+  }
+  if (results().always_finishes) note_checked();
+}
+
+// What the loop does not change is made only once.
+std::vector<py::object> Recipe::fresh_variables(const LoweredLoop& form) {
+  std::vector<py::object> variables;
+  for (VariableIndex i = 0; i < form.facts.size(); ++i) {
+    const bool is_constant = i < constants_.size() && !results().written.contains(i);
+    if (is_constant && !constants_[i])
+      constants_[i] = to_python(loop().facts[i].value, definitions_);
+    variables.push_back(is_constant ? constants_[i] : to_python(form.facts[i].value, definitions_));
+  }
+  return variables;
+}
+
+std::optional<Recipe::Outcome> Recipe::run(const LoweredLoop& form, const KeySet& keys,
+                                           Holding::Review review) {
+  return run_with(form, keys,
+                  {.job = &context_.table,
+                   .lessons = &context_.lessons,
+                   .sieves = &context_.sieves,
+                   .review = std::move(review),
+                   .stream = &context_});
+}
+
+std::optional<Recipe::Outcome> Recipe::run_with(const LoweredLoop& form, const KeySet& keys,
+                                                Holding holding) {
+  holding.must_finish = true;
+  const Scoped looking(splitter_is_looking, true);
+  require_fresh();
+  if (&form == &loop() && !plan_) plan_ = cached_plan(form);
+  const std::shared_ptr<const Plan> plan = &form == &loop() ? plan_ : cached_plan(form);
+  if (plan->mode != Mode::kParallel) return std::nullopt;
+  const Clock::time_point start = Clock::now();
+  PassReceipt updated = receipt();
+  const MemoryUse use(what_it_keeps(plan->program, updated.line));
+  std::optional<Outcome> outcome;
+  for (Strategy strategy; !outcome && !strategy.is_sequential();) {
+    outcome = {fresh_variables(form), holding};
+    try {
+      run_pass(*plan, strategy, parts_.keys.intersect(keys), context_.table, definitions_,
+               outcome->variables, outcome->holding, updated);
+    } catch (const PassFailed& failure) {
+      outcome.reset();
+      if (!may_try_again(failure)) break;
+      strategy.learn(failure);
+    }
+  }
+  updated.seconds += std::chrono::duration<double>(Clock::now() - start).count();
+  context_.receipts[parts_.receipt] = std::move(updated);
+  return outcome;
+}
+
+void Recipe::note_checked() {
+  is_checked_ = true;
+  if (parts_.source) parts_.source->note_checked();
+}
+
+void Recipe::check() {
+  if (!is_checked_ && !estimate().rows) build_if_small();
+  if (is_checked_) return;
+  CW_PROBE("driver.recipe_checked");
+  const auto rest = loop().fusion ? std::nullopt : without_results(loop(), results().variables());
+  rest&& run(*rest) ? note_checked() : build();
+}
+
+void Recipe::build() {
+  if (is_built_) return;
+  // Such a dict stays in the driver, with stand-ins for values, so it must be made in its turn.
+  const auto has_no_groups = [](std::span<const LargeLog> logs) {
+    return std::ranges::none_of(logs, [](auto& large) { return large.route->groups != nullptr; });
+  };
+  std::optional<Outcome> outcome = run(loop(), KeySet::all(), has_no_groups);
+  if (!outcome) give_up();
+  keep(std::move(*outcome));
+}
+
+void Recipe::build_if_small() {
+  const auto withdraw = [&](std::span<const LargeLog> logs) {
+    learn_size(parts_.estimate, logs);
+    return false;
+  };
+  if (std::optional<Outcome> outcome = run(loop(), KeySet::all(), withdraw)) {
+    keep(std::move(*outcome));
+  } else if (!estimate().rows) {
+    give_up();
+  }
+}
+
+void Recipe::keep(Outcome outcome) {
+  CW_PROBE("driver.recipe_built");
+  if (!outcome.holding.groups.empty()) give_up();
+  for (size_t index = 0; index < names_.size(); ++index) {
+    built_.push_back(entries_in(outcome, index));
+  }
+  is_built_ = true;
+  note_checked();
+}
+
+std::shared_ptr<Remote> Recipe::build_part(const KeySet& keys) {
+  std::optional<Outcome> outcome = run(loop(), keys);
+  if (!outcome) give_up();
+  return entries_in(*outcome, 0);
+}
+
+std::shared_ptr<Remote> Recipe::entries_in(Outcome& outcome, size_t index) const {
+  const VariableIndex variable = results().lazy[index].variable;
+  const auto held = outcome.holding.variables.find(variable);
+  if (held == outcome.holding.variables.end()) {
+    return entries_of(outcome.variables[variable]);
+  }
+  CW_PROBE("driver.held");
+  note(results().lazy[index],
+       fmt::format("stays in the cluster, with {} entries", held->second->size()));
+  return HeldRemote::make(context_, held->second, names_[index]);
+}
+
+void Recipe::note(const LazyResult& result, std::string text) const {
+  note_collection({receipt().filename, receipt().line, names_[&result - results().lazy.data()],
+                   std::move(text)});
+}
+
+void Recipe::require_fresh() {
+  if (is_used_up_ || library_is_patched()) give_up();
+  for (Recipe* each = this; each != nullptr; each = each->parts_.source.get()) {
+    if (!each->code_.unchanged()) give_up();
+  }
+}
+
+void Recipe::give_up() const {
+  CW_PROBE("driver.recipe_given_up");
+  give_up_model(ban_of(loop()));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,29 @@
+#include "jobs/scheduling/brief_rounds.h"
+
+#include <algorithm>
+
+#include "base/brief_programs.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+constexpr size_t kFewKeys = 256;
+
+}  // namespace
+
+bool reads_few_records(const RoundRequest& request, const Layout& layout, const TableInfo& table,
+                       uint64_t records) {
+  if (request.source.table || !request.source.sides.empty()) return false;
+  // A range whose size is not known yet counts for little, and a large table has many.
+  if (records > 0 && records <= kFewRecords && layout.count_in(table.id) == 1) return true;
+  const auto is_one_small_key = [&](const KeyInterval& keys) {
+    if (keys.begin.bytes.empty()) return false;
+    const Key leading{Bytes(leading_prefix(table.schema, keys.begin.bytes))};
+    return KeyInterval::with_prefix(leading).contains(keys) &&
+           layout.ranges_in(table.id, keys).size() == 1;
+  };
+  return request.keys.intervals().size() <= kFewKeys &&
+         std::ranges::all_of(request.keys.intervals(), is_one_small_key);
+}
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,32 @@
+// Python's truth, equality and order of cells. Each gives up where only CPython knows.
+#pragma once
+
+#include <compare>
+#include <vector>
+
+#include "machine/machine.h"
+
+namespace chunkwise::codegen {
+
+enum class Relation : uint8_t { kLess, kLessEqual, kGreater, kGreaterEqual };
+
+bool truth(const Machine& machine, Cell cell);
+
+// `==`.
+bool equal(const Machine& machine, Cell left, Cell right, int depth = 0);
+// As containers compare their items: identity first, which matters only for a NaN.
+bool same_item(const Machine& machine, Cell left, Cell right, int depth = 0);
+
+// Unordered only because of a NaN. Raises TypeError where Python does.
+std::partial_ordering order(const Machine& machine, Cell left, Cell right, int depth = 0);
+bool holds(const Machine& machine, Cell left, Relation relation, Cell right);
+
+std::partial_ordering compare_numbers(Cell left, Cell right) noexcept;
+
+// The value of a member of an IntEnum or the like; any other cell as it is.
+Cell compared_form(const Machine& machine, Cell cell);
+
+// A dataclass instance's fields.
+std::vector<Cell> compared_fields(const Machine& machine, Cell object);
+
+}  // namespace chunkwise::codegen

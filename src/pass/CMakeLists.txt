@@ -1,0 +1,1 @@
+chunkwise_library(pass cw_frontend cw_codegen)

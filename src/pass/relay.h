@@ -1,0 +1,17 @@
+// Small state that never forgets its start is cheaper to move than the records that change it. So
+// it is *relayed*: the pieces run one after another, and each hands the carry to the next.
+// docs/in-order.md compares that with the other ways.
+#pragma once
+
+#include "pass/rounds.h"
+
+namespace chunkwise {
+
+// For the first piece of a relay.
+Leg first_leg();
+
+// Whether a guess of the carry is useless, to judge by the table's first records. Throws as a run
+// of `rounds` does.
+bool needs_relay(Rounds& rounds);
+
+}  // namespace chunkwise

@@ -1,0 +1,101 @@
+// One plan on one table, with the later stages that replay its large logs
+// (plan/route/routes.h). All of them run before any changes the job's objects.
+#pragma once
+
+#include <set>
+
+#include "pass/consumer.h"
+#include "pass/outlets.h"
+
+namespace chunkwise {
+
+// The driver must run the record behind this row of the stage's table, or this record of the job's.
+struct StopAt {
+  Key key;
+};
+
+// A later stage has met a stop, which only traced plans can follow back to its record.
+struct NeedsTrace {};
+
+// How well a stage and those after it were split.
+struct Verdict {
+  std::string why_partly;
+  bool is_native = true;
+};
+
+class PassStage {
+ public:
+  // `variables` are those of the job or of the stage before, and are changed by commit(). `source`
+  // is null for the first stage.
+  PassStage(Plan plan, TableLink& table, const GatheredLog* source,
+            std::vector<py::object> variables, PassContext& context);
+  PassStage(const PassStage&) = delete;
+  ~PassStage();
+
+  // Throws StopAt, NeedsTrace, CannotRegroup and PassFailed. A plan that must give way to its
+  // fallback throws Misfit.
+  void prepare(const KeySet& keys);
+  void commit();
+
+  const Link& link() const { return link_; }
+  // With those that a sieve spared it from reading.
+  uint64_t records() const {
+    return link_.records + (link_.end == LinkEnd::kStop ? 0 : sifted_out_);
+  }
+  const Verdict& verdict() const { return verdict_; }
+  std::vector<py::object>& variables() { return variables_; }
+
+ private:
+  struct Next {
+    const Log* log = nullptr;
+    std::unique_ptr<PassStage> stage;
+    Value group;  // As in a GatheredLog.
+  };
+  struct Made {
+    const Log* log = nullptr;
+    HeldCollection::Ptr collection;
+    Value group;
+    bool is_in_family = false;
+  };
+
+  std::vector<GatheredLog> run_rounds(const KeySet& keys, Outlets& outlets);
+  std::optional<Misfit> follow_all(std::vector<GatheredLog> logs);
+  std::unique_ptr<Consumer> consumer_of(const GatheredLog& gathered);
+  bool may_sift() const;
+  ScratchLink::Ptr sift(const Narrowing& narrowing, const Outlets& outlets);
+  std::map<Key, Seed> prefix_seeds(const Narrowing& narrowing);
+  bool carries_more_than_totals() const;
+  [[noreturn]] void throw_first_stop();
+  void follow(const GatheredLog& gathered);
+  PassStage& run_next(Plan plan, const GatheredLog& gathered);
+  Key origin_of(const GatheredLog& gathered, const Key& row) const;
+  void hold(const GatheredLog& gathered);
+  void hand_over(const Made& made);
+  void make_groups();
+  void hand_over_group(VariableIndex variable, const Value& group, const py::object& value,
+                       HeldCollection::Ptr held);
+  void commit_next(Next& next);
+  void make_copies_for_handlers();
+  void restore_carry();
+  void judge(uint64_t serial_records);
+
+  const Plan plan_;
+  PassContext& context_;
+  ScratchLink::Ptr joined_;
+  TableLink& table_;
+  const GatheredLog* const source_;  // Valid only while it is being prepared.
+  const bool is_first_;
+  const bool in_key_order_;
+  std::vector<py::object> variables_;
+  Interpreter interpreter_;
+
+  Narrowing narrowing_;
+  Link link_;
+  uint64_t sifted_out_ = 0;
+  Verdict verdict_;
+  std::vector<Next> next_;
+  std::vector<Made> made_;
+  std::set<std::shared_ptr<const analysis::Groups>> groups_;
+};
+
+}  // namespace chunkwise

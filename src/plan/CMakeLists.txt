@@ -1,0 +1,1 @@
+chunkwise_library(plan cw_transform TEST_LIBRARIES cw_frontend)

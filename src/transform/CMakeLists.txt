@@ -1,0 +1,1 @@
+chunkwise_library(transform cw_analysis)
