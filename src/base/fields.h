@@ -31,7 +31,7 @@
 namespace chunkwise {
 
 // Of the commit log's saved state and commands; see docs/formats.md.
-inline constexpr uint32_t kFieldsFormat = 4;
+inline constexpr uint32_t kFieldsFormat = 5;
 
 using Bytes = std::string;
 

@@ -9,7 +9,7 @@
 
 namespace chunkwise {
 
-inline constexpr uint32_t kProtocol = 5;
-inline constexpr uint32_t kOldestProtocol = 5;
+inline constexpr uint32_t kProtocol = 6;
+inline constexpr uint32_t kOldestProtocol = 6;
 
 }  // namespace chunkwise

@@ -133,7 +133,10 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
   restored.restore({state.horizon().epoch},
                    absl::HexStringToBytes(std::string(kStored.at("state, format 3"))));
   EXPECT_EQ(restored.save(), state.save());
-  restored.restore({state.horizon().epoch}, stored("state, format 4", state.save()));
+  restored.restore({state.horizon().epoch},
+                   absl::HexStringToBytes(std::string(kStored.at("state, format 4"))));
+  EXPECT_EQ(restored.save(), state.save());
+  restored.restore({state.horizon().epoch}, stored("state, format 5", state.save()));
   EXPECT_EQ(restored.save(), state.save());
   EXPECT_EQ(restored.layout().emptyings().size(), 1U);
   EXPECT_EQ(restored.layout().tags().size(), 1U);
