@@ -17,6 +17,11 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many nodes the others are told of");
   app.add_option("--domains", options.domains)->check(CLI::Range(3, 1000));
   app.add_option("--direct-nodes", options.store.cluster.direct_nodes, "As the setting");
+  app.add_option("--max-untrimmed-bytes", options.store.cluster.max_untrimmed_bytes,
+                 "As the setting");
+  bool keeps_ranges = false;
+  app.add_flag("--keep-ranges", keeps_ranges, "Ranges are balanced, not merged, however small");
+  app.add_option("--seconds", options.seconds, "Of a zone's outage, or of watching a doubling");
   app.add_option("--starts", options.starts, "Nodes that start each second")
       ->check(CLI::Range(1, 1'000'000));
   app.add_option("--slowness", options.slowness,
@@ -36,6 +41,10 @@ int main(int argc, char** argv) {
   app.add_option("--longest-phase", options.longest_phase, "Or if a start or a load does");
   app.add_flag("--by-method", options.by_method, "Say which messages they are");
   CLI11_PARSE(app, argc, argv);
+  if (keeps_ranges) {
+    options.balance.merge_after = std::chrono::hours(24);
+    options.balance.spread_bytes = 4 * options.range_bytes;
+  }
   spdlog::set_level(spdlog::level::off);
   try {
     Trial(options).run(phases);

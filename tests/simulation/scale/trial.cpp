@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "base/probe.h"
+
 namespace chunkwise::simulation {
 namespace {
 
@@ -44,6 +46,8 @@ const std::map<std::string, Trial::Phase>& Trial::phases() {
                                                     {"slow-relay", &Trial::slow_relay},
                                                     {"lose-node", &Trial::lose_data_node},
                                                     {"kill-domain", &Trial::kill_domain},
+                                                    {"lose-zone", &Trial::lose_zone},
+                                                    {"double", &Trial::double_up},
                                                     {"restart", &Trial::restart_all},
                                                     {"grow", &Trial::grow}};
   return kPhases;
@@ -55,7 +59,8 @@ Trial::Trial(const TrialOptions& options)
                             .domains = options.domains,
                             .seeds = options.seeds,
                             .slow_nodes = 0,
-                            .store = options.store}),
+                            .store = options.store,
+                            .balance = options.balance}),
       traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange,
                std::chrono::duration_cast<Duration>(options.patience * 1s)) {
   world_.simulator.network_costs() = costs_at(options.slowness);
@@ -163,11 +168,20 @@ void Trial::lose_data_node() {
 }
 
 void Trial::kill_domain() {
-  std::vector<Address> victims;
-  for (const auto& [id, node] : layout().nodes()) {
-    if (node.domain == "rack1") victims.push_back(node.address);
-  }
-  measure_fault("a domain is killed", victims, false, 25s, 3s);
+  measure_fault("a domain is killed", some_domain(), false, 25s, 3s);
+}
+
+void Trial::lose_zone() {
+  const uint64_t moves = probe_counter("balance.swap");
+  const uint64_t copies = probe_counter("cluster.replica_copied");
+  const Time back = world_.simulator.now() + kBeforeFault + from_seconds(options_.seconds);
+  measure_fault("a zone is lost", some_domain(), false, from_seconds(options_.seconds), 10s);
+  world_.await(
+      "no range is short", [&] { return world_.simulator.run(world_.counts_none_short()); },
+      from_seconds(options_.longest_phase));
+  fmt::print("  all ranges were whole {:.0f} s after it came back; {} moves, {} copies\n",
+             to_seconds(world_.simulator.now() - back), probe_counter("balance.swap") - moves,
+             probe_counter("cluster.replica_copied") - copies);
 }
 
 void Trial::restart_all() {
@@ -188,6 +202,24 @@ void Trial::grow() {
   for (int stretch = 1; stretch <= 5; ++stretch) {
     measure_traffic(fmt::format("rebalancing {}", stretch), {5, 0.5}, 8s);
     print_spread();
+  }
+}
+
+void Trial::double_up() {
+  const NodeId last_old = layout().nodes().rbegin()->first;
+  const Time began = world_.simulator.now();
+  measure("as many again join", [&] { add_machines(options_.nodes); });
+  constexpr int kStretches = 4;
+  for (int stretch = 1; stretch <= kStretches; ++stretch) {
+    measure_traffic(fmt::format("spreading {}", stretch), options_.rates,
+                    from_seconds(options_.seconds / kStretches));
+    size_t moved = 0;
+    for (const auto& [id, node] : layout().nodes()) {
+      if (id > last_old) moved += layout().count_on(id);
+    }
+    fmt::print("  after {:.0f} s the new nodes have {} of {} copies\n",
+               to_seconds(world_.simulator.now() - began), moved,
+               kCopies * layout().ranges().size());
   }
 }
 
@@ -271,6 +303,14 @@ std::vector<Address> Trial::some_cell() {
   for (const NodeId id : nodes) {
     const NodeInfo& node = *layout().node(id);
     if (id <= relay && !node.dedicated) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+std::vector<Address> Trial::some_domain() {
+  std::vector<Address> addresses;
+  for (const auto& [id, node] : layout().nodes()) {
+    if (node.domain == "rack1") addresses.push_back(node.address);
   }
   return addresses;
 }

@@ -14,11 +14,13 @@ struct TrialOptions {
   size_t seeds = 3;
   size_t domains = 8;
   StoreSettings store;
+  BalanceSettings balance;
   int starts = 1000;      // Of nodes, a second.
   double slowness = 1;    // Of the machines, against those of docs/scale.md.
   double unevenness = 1;  // The slowest machine against the fastest.
   double job_ms = 0;      // What a job's pieces take of each core.
   double burst = 4;       // Times the usual writes.
+  double seconds = 120;   // For which a zone is lost, or a doubled cluster is watched.
   double ranges_per_node = 2;
   size_t range_bytes = 16 << 10;
   Traffic::Rates rates{.batches = 200, .jobs = 10, .batch_bytes = 4096};
@@ -52,8 +54,10 @@ class Trial {
   void slow_relay();
   void lose_data_node();
   void kill_domain();
+  void lose_zone();
   void restart_all();
   void grow();
+  void double_up();
 
   void give_core(Server& server);
   void add_machines(size_t count);
@@ -65,6 +69,7 @@ class Trial {
                      Duration down, Duration after);
   const Layout& layout();
   std::vector<Address> some_cell();
+  std::vector<Address> some_domain();
   void print_spread();
 
   TrialOptions options_;
