@@ -45,6 +45,8 @@ Kinds kinds_of_column(const Column& column) {
 }
 
 uint32_t Heap::add(Kind kind, uint32_t index) {
+  CW_CHECK(kind != Kind::kFunction || index < program_.functions.size());
+  CW_CHECK(kind != Kind::kObject || index < program_.classes.size());
   Object& object = objects_.emplace_back(Object{.kind = kind, .index = index});
   object.is_mutable = object.is(kDicts | kinds_of(Kind::kList, Kind::kSet, Kind::kDeque));
   if (kind == Kind::kObject) object.is_mutable = program_.classes[index].is_mutable();

@@ -317,7 +317,8 @@ Abstract Inferrer::get_item(const Call& call) {
         loop_.program.classes[object.index].methods.contains("__getitem__")) {
       refuse("it subscripts one of the job's objects in a way that could not be followed");
     }
-    if (is_slice(key) && !object.is(kDicts)) {
+    // A function has no slices, and none could be made without saying which function it is.
+    if (is_slice(key) && !object.is(kDicts | kinds_of(Kind::kFunction))) {
       result.merge(holding(object.kind != Kind::kObject ? object.kind : Kind::kTuple,
                            heap_.item(object, nullptr)));
     }
