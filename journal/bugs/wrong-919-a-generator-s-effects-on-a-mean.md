@@ -1,12 +1,18 @@
-# wrong-919: A generator's effects on a variance's arithmetic, or on weights, come too early (open)
+# wrong-919: A generator's effects on a variance's arithmetic, or on weights, came too early
 
-**Found by** an independent tester (a model), as the rest of [wrong-912](wrong-912-items-were-used-after-their-generator-ended.md). Release 0.4 has it too.
+**Found by** an independent tester (a model), as the rest of [wrong-912](wrong-912-items-were-used-after-their-generator-ended.md). Releases 0.4 and 0.5 have it.
 
-**How it shows.** `variance(generator, mean)` of Decimals differs if the generator holds a `localcontext` while it yields, as CPython subtracts and squares inside that context. In a loop's body, `fmean(generator, weights)` answers where CPython raises, if the generator fills the weights.
+**How it showed.** `variance(generator, mean)` of Decimals differed if the generator held a `localcontext` while it yielded, as CPython subtracts and squares inside that context. In a loop's body, `fmean(generator, weights)` answered where CPython raises, if the generator filled the weights.
 
-**Cause.** The numbers are listed first, and the library's function runs afterwards.
+**Cause.** The numbers were listed first, and the library's function ran afterwards.
 
-**Tried.** For weights outside a loop's body, a list is compared before and after. Comparing any kind of weights cost too much memory, and showed in their own `__iter__`.
-Dropping the two models would end it, but would make every such variance and weighted mean sequential. That was not done, nor was dropping them only for generators with effects.
+**Tried first.** Comparing a list of weights before and after missed other kinds of weights, and a change that is undone. Comparing any kind cost too much memory, and showed in their own `__iter__`.
+Dropping the two models would have made every such variance and weighted mean sequential.
 
-**Test.** `test_a_variance_is_computed_in_its_generator_s_context`.
+**Fix.** The variance's model works out each square as its item comes, as the library does, and still splits.
+The mean's model copies nothing now. It goes on if the weights cannot change, or if the review of its loop has shown that the generators change nothing at all. Otherwise the job starts again with the real function.
+In a loop's body, each weight is compared as its item comes. Numbers of the job's own classes get the real function too.
+
+**Cost.** A weighted mean is sequential if its weights are a list and its generator has any effect, or if they are of the job's own class.
+
+**Tests.** `tests/differential/test_gathering.py`.

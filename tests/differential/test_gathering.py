@@ -111,8 +111,8 @@ def test_weights_that_the_data_s_generator_fills_are_too_few():
     assert check(source, cuts=[40]).exception
 
 
-@pytest.mark.known_issue("wrong-919")
-def test_a_variance_is_computed_in_its_generator_s_context():
+@pytest.mark.parametrize("call", ["variance", "stdev", "pvariance", "pstdev"])
+def test_a_variance_is_computed_in_its_generator_s_context(call):
     source = """
         import decimal, statistics
 
@@ -122,6 +122,43 @@ def test_a_variance_is_computed_in_its_generator_s_context():
                     yield decimal.Decimal(t.txn_id) / 3
 
         def job(txns):
-            return statistics.variance(thirds(txns), decimal.Decimal("30.123"))
+            return statistics.CALL(thirds(txns), decimal.Decimal("30.123"))
     """
-    check(source, cuts=[40])
+    assert not check(source.replace("CALL", call), cuts=[40]).exception
+
+
+@pytest.mark.parametrize("mean", ["2", "2.5", "None", "float('inf')", "'text'"])
+@pytest.mark.parametrize("count", [0, 1, 50])
+@pytest.mark.parametrize("call", ["variance({}, xbar={})", "statistics.pstdev({}, {})"])
+def test_a_spread_around_a_given_mean(call, count, mean):
+    items = f"(t.txn_id % 7 for t in rows if t.txn_id - first.txn_id < {count})"
+    run("first = txns[0]", call.format(items, mean), "of(txns)")
+
+
+SPOILING = """def spoiling(rows, weights):
+        for number, t in enumerate(rows):
+            {}
+            yield t.txn_id % 9
+
+    def mean(rows, weights):
+        return fmean(spoiling(rows, weights), weights)"""
+
+
+@pytest.mark.parametrize("use", USES.values(), ids=USES)
+@pytest.mark.parametrize("kind", ["list", "__import__('collections').deque"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        "weights[0] += 1",
+        "weights[number - 1], weights[number] = 1, (5 if number == 1 else 1)",
+        "if number == 1: weights.append(1)",
+    ],
+)
+def test_weights_that_the_data_s_generator_changes(change, kind, use):
+    classes = "first = txns[0]\n    " + SPOILING.format(change)
+    run(classes, f"mean(rows, {kind}([1] * len(rows)))", use)
+
+
+def test_a_number_of_the_job_s_that_changes():
+    classes = BOX.replace("class Box:", "class Box(__import__('numbers').Number):")
+    assert not run(classes, "geometric_mean(boxes(rows))", "of(txns)").exception

@@ -6,6 +6,7 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/hooks.h"
+#include "frontend/hooks/nest_review.h"
 #include "frontend/hooks/versioned_sum.h"
 #include "frontend/source/scopes.h"
 
@@ -41,6 +42,7 @@ Models::Models() : unit_(compile_unit({{.filename = "<chunkwise>", .text = kSour
   namespace_["__name__"] = "<chunkwise>";
   namespace_["__builtins__"] = hooked_builtins();
   namespace_["exact_sums"] = py::cpp_function(exact_sums_in);
+  namespace_["was_read_quietly"] = py::cpp_function(was_read_quietly);
   namespace_["sum"] = sum_of_python(11);
   py::module_::import("builtins").attr("exec")(unit_->code.front(), namespace_);
 

@@ -76,10 +76,29 @@ bool may_take_keys_early(const Nest& nest, const LiveLoop& loop, const Plan& pla
   return !gathers_mutables(nest, loop, least ? "least_pairs" : "greatest_pairs");
 }
 
+// Whether the sources of the last loop's items change nothing once they have given the first.
+bool has_quiet_sources(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
+  return only_gathers(nest, loop, plan) && may_end_out_of_turn(nest, nest.size() - 1, loop) &&
+         std::ranges::all_of(std::span(nest).first(nest.size() - 1), [](const NestedLoop& level) {
+           return is_whole_generator(*level.loop);
+         });
+}
+
+const PyObject* quiet_data = nullptr;
+
 }  // namespace
+
+bool was_read_quietly(py::handle data) {
+  return std::exchange(quiet_data, nullptr) == data.ptr();
+}
 
 void review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
   review_questions(nest, loop, plan);
+  if (loop != nullptr && Models::get().holds(*nest.back().loop) &&
+      nest.back().loop->enclosing_scope().word("name") == "to_numbers" &&
+      has_quiet_sources(nest, *loop, *plan)) {
+    quiet_data = Place::in_frame(nest.back().frame, "data")->get().ptr();
+  }
   if (takes_sort_keys_early(nest) &&
       (loop == nullptr || !may_take_keys_early(nest, *loop, *plan))) {
     give_up_model(kSortedHead);

@@ -11,4 +11,7 @@ namespace chunkwise {
 // lowered.
 void review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan);
 
+// Whether, since the last call, the model `to_numbers` has read `data`, and that changed nothing.
+bool was_read_quietly(py::handle data);
+
 }  // namespace chunkwise

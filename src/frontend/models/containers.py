@@ -24,6 +24,7 @@ Function = Callable[..., Any]
 
 MODELS: list[tuple[str, Any, bool, bool, str]] = []
 exact_sums: Function  # The driver's own: see remote/summaries.h.
+was_read_quietly: Function  # See hooks/nest_review.h.
 
 
 class Unfaithful(BaseException):
