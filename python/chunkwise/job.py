@@ -19,6 +19,7 @@ from .job_reply import JobReply
 from .packing import Source, pack_job
 from .packing.packages import PYTHON
 from .packing.wording import as_here
+from .printed import show_printed
 from .progress import ProgressBar, is_watched
 from .results import WITH_PACKAGES, Definitions, load_exception, load_value
 from .second_tables import split_tables
@@ -191,7 +192,7 @@ class Job:
         with self._loading:
             self._load_result()
         if printed := self._outcome.pop("printed", ""):
-            print(printed, end="")
+            show_printed(printed)
         if self._failure is not None:
             raise self._failure
         return self._value

@@ -53,6 +53,13 @@ py::object looking_like(py::handle real, py::object ours) {
   return ours;
 }
 
+bool is_of_another_class(py::handle function) {
+  PyObject* const raw = function.ptr();
+  const bool is_bound = PyMethod_Check(raw);
+  PyObject* const real = real_of(is_bound ? PyMethod_GET_FUNCTION(raw) : raw);
+  return real != nullptr && !(is_bound ? PyFunction_Check(real) : PyCFunction_Check(real));
+}
+
 bool is_lookalike(py::handle function) {
   PyObject* const raw = function.ptr();
   return real_of(PyMethod_Check(raw) ? PyMethod_GET_FUNCTION(raw) : raw) != nullptr;

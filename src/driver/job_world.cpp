@@ -15,6 +15,7 @@
 #include "driver/guard/client_python.h"
 #include "driver/guard/dict_iterators.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/library_looks.h"
 #include "driver/guard/new_characters.h"
 #include "driver/guard/traces.h"
 #include "driver/resident_support.h"
@@ -145,6 +146,8 @@ JobWorld::Call JobWorld::rebuild(const JobSource& source) {
   const py::dict globals = run_unit(source, last);
   Call call{function(globals), parameters(globals)};
   if (support) for_client([&] { support->check(call.parameters); });
+  refuse_looks_at_library(source, modules_, call.parameters,
+                          request_.python_minor > PY_MINOR_VERSION);
   if (feature) note_sent_dicts(sent_values(call.parameters));
   const auto is_used = [&](const char* word) { return source.has_word(word); };
   if (has_packages() &&
@@ -189,6 +192,7 @@ py::dict JobWorld::run_unit(const JobSource& source, size_t index) {
       feature && feature->sees_identity
           ? library_object("builtins.compile")(unit.text, unit.filename, "exec", 0, true)
           : source.code_of(index);
+  lines_.add_code(code);
   checked(PyEval_EvalCode(code.ptr(), globals.ptr(), globals.ptr()));
   return globals;
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/job.h"
+#include "driver/guard/source_lines.h"
 #include "frontend/source/source.h"
 
 namespace chunkwise {
@@ -40,6 +41,7 @@ class JobWorld {
   py::list sent_values(const py::dict& parameters) const;
 
   const JobRequest& request_;
+  SourceLines lines_{request_};
   py::module_ sys_ = py::module_::import("sys");
   py::dict builtins_;
   uint64_t builtins_version_;

@@ -1,6 +1,12 @@
-"""Setting up logging in the usual ways is no change to the standard library."""
+"""A job's logging and tracebacks are as they would be here."""
 
+import io
 import logging
+import sys
+
+import pytest
+
+HEAD = "import logging, traceback\nlog = logging.getLogger('rules.daily')\n"
 
 
 def test_a_job_logs_after_dict_config_has_closed_the_handlers(notebook):
@@ -9,3 +15,71 @@ def test_a_job_logs_after_dict_config_has_closed_the_handlers(notebook):
     notebook.run("import logging\nlog = logging.getLogger('closed')")
     notebook.run("def job(rows):\n    log.debug('starting')\n    return len(rows)")
     notebook.compare()
+
+
+def needs_this_python(notebook):
+    if notebook.is_bare and sys.prefix != "/usr":
+        pytest.skip("another release of Python sets a traceback's marks otherwise")
+
+
+def listen(notebook, name, level, form):
+    handler = logging.StreamHandler(text := io.StringIO())
+    handler.setLevel(level)
+    handler.setFormatter(logging.Formatter(form, defaults={"shop": 0}))
+    logger = logging.getLogger(name)
+    notebook.module.undo(logger.setLevel, logger.level)
+    logger.setLevel(logging.DEBUG)
+    notebook.module.patch(logger, "handlers", [handler])
+    return text
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "log.info('%d of %s', sum(t.n > 0 for t in rows), 'all\\nrows')",
+        "log.debug('only for the nearer handler'); log.error('100%', extra={'shop': 7})",
+        "print('no end of line', end=''); logging.info('straight to the root')",
+        "for t in rows:\n        if t.id % 3 == 0: log.warning('record %r', t.id)",
+        "try: max(1 / (t.id - 3) for t in rows)\n    except ArithmeticError: log.exception('no')",
+    ],
+)
+def test_the_handlers_here_get_a_jobs_records(notebook, capsys, body):
+    needs_this_python(notebook)
+    texts = [
+        listen(notebook, "root", logging.INFO, "%(levelname)s %(name)s %(message)s"),
+        listen(notebook, "rules", logging.DEBUG, "%(funcName)s:%(lineno)d %(shop)d %(message)s"),
+    ]
+    notebook.run(f"{HEAD}def job(rows):\n    {body}")
+
+    def heard(run):
+        run(notebook.module.job)
+        said = [text.getvalue() for text in texts]
+        for text in texts:
+            text.truncate(text.seek(0))
+        return said, capsys.readouterr().out
+
+    here = heard(lambda job: job(notebook.rows))
+    assert heard(notebook.table.run) == here and here[0][0]
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        "def rule(t):\n    return t.n + t.id / (t.id - t.id)\nRULES = [rule]",
+        "RULES = [lambda t: 'é' + t.n, lambda t: 1 + t.n / 0, lambda t: 2 + t.x / 0]",
+        "class Base:\n  def of(self, t): return {}[t.id] + 1\n"
+        "class Rule(Base):\n  def of(self, t): return 1 + super().of(t) + self.__hidden\n"
+        "RULES = [Rule().of]",
+        "def rule(t):\n    return max(\n        1,\n\n        t.name,\n    )\nRULES = [rule]",
+    ],
+)
+def test_a_formatted_traceback_has_the_lines_as_they_were_written(notebook, rules):
+    needs_this_python(notebook)
+    notebook.run(
+        f"{HEAD}{rules}\ndef job(rows):\n    errors = []\n    for rule in RULES:\n"
+        "        try: sum(rule(t) for t in rows)\n"
+        "        except Exception: errors.append(traceback.format_exc())\n"
+        "    return errors"
+    )
+    notebook.compare()
+    assert not notebook.raised

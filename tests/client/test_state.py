@@ -4,6 +4,7 @@ import importlib
 import os
 import random
 import sys
+import warnings
 
 import cases
 import pytest
@@ -221,18 +222,49 @@ def test_a_guarded_function_has_its_docstring(notebook, name):
     notebook.compare()
 
 
-@pytest.mark.known_issue("wrong-705")
-@pytest.mark.skipif(sys.version_info.minor < 13, reason="it changed in 3.13")
+@pytest.mark.skipif(sys.version_info.minor < 12, reason="the cluster has this Python's")
+@pytest.mark.parametrize(
+    "body",
+    ["random.seed.__doc__", "[f.__doc__ for f in (job, len)]", "getattr(dict.get, '__doc__')"],
+)
 @pytest.mark.bare
-def test_a_docstring_of_the_library_is_the_clients(notebook):
-    notebook.run("import random\ndef job(rows): return random.seed.__doc__")
-    notebook.compare()
+def test_a_docstring_of_another_library_is_refused(notebook, body):
+    notebook.run(f"import random\ndef job(rows): return {body}")
+    with pytest.raises(chunkwise.Refused, match="docstring of"):
+        notebook.compare()
 
 
-@pytest.mark.known_issue("wrong-705")
-def test_a_guarded_function_has_its_class(notebook):
-    notebook.run("import warnings\ndef job(rows): return type(warnings.simplefilter).__name__")
-    notebook.compare()
+@pytest.mark.parametrize(
+    "body",
+    [
+        "type(warnings.simplefilter).__name__",
+        "quiet.__class__.__name__",
+        "[type(f).__name__ for f in (len, random.Random.seed)]",
+        "isinstance(quiet, types.FunctionType)",
+        "list(map(type, RULES))",
+        "[type(getattr(warnings, name + 'filter')).__name__ for name in ['simple']]",
+    ],
+)
+def test_the_class_of_a_guarded_function_is_refused(notebook, body):
+    notebook.module.allow_any_library()
+    notebook.run("import random, types, warnings\nfrom warnings import simplefilter as quiet")
+    notebook.run(f"RULES = [quiet]\ndef job(rows): return {body}")
+    with pytest.raises(chunkwise.Refused, match="the class of (.*filter.*|seed)"):
+        notebook.compare()
+
+
+def test_a_job_may_look_at_its_own_values_and_call_the_library(notebook):
+    notebook.module.allow_any_library()
+    notebook.run(
+        "import datetime, random, warnings\ndef rule(t): 'Large.'\ndef job(rows):\n"
+        "    warnings.simplefilter('default', UserWarning), random.seed(1)\n"
+        "    draw = getattr(random, 'gau' + 'ss')\n"
+        "    times = collections.defaultdict(datetime.datetime.now)\n"
+        "    names = sorted((t.name for t in rows if isinstance(t.n, (int, float))), key=len)\n"
+        "    return [(type(f).__name__, f.__doc__) for f in [rule]], type(random.seed).__name__"
+    )
+    with warnings.catch_warnings():
+        notebook.compare()
 
 
 @pytest.mark.skipif(sys.version_info[:3] > (3, 11, 2), reason="such an enum is refused")

@@ -9,7 +9,7 @@ from types import ModuleType
 from typing import Any
 
 from ..errors import Refused
-from . import library, package_patches, patches
+from . import library, messages, package_patches, patches
 from .foreign import plain_value
 from .lookups import Cache, subclasses_in_order
 from .named import listings, words_in_strings
@@ -87,6 +87,7 @@ def write(
         "context": (context := packer.values.context) and [context.module, context.name],
         "modules": packer.units.modules,
         "unsent": unsent,
+        "lines": messages.written_lines(packer),
         "listings": listings(packer),
         "definitions": [[place.module, place.name] for place, _ in packer.definitions],
         "labels": list(map(labels_of, definitions)),

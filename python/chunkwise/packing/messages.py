@@ -1,5 +1,7 @@
-"""The filters of `warnings` and the tree of loggers, which every shell and package adds to."""
+"""The filters of `warnings` and the tree of loggers, which every shell and package adds to, and
+the lines that their messages quote."""
 
+import linecache
 import re
 import sys
 import warnings
@@ -46,13 +48,13 @@ def send_warning_filters(packer: Packer) -> None:
 
 
 def send_loggers(packer: Packer, words: frozenset[str]) -> None:
-    """Handlers stay here, so the job is refused if it could tell."""
+    """Handlers stay here and get the records afterwards, so the job is refused if it could tell."""
     if not _uses(packer, "logging"):
         return
     logging = sys.modules["logging"]
     manager = logging.root.manager
     named = [each for each in manager.loggerDict.values() if isinstance(each, logging.Logger)]
-    settings = {}
+    settings, handlers = {}, {}
     for logger in logging.root, *named:
         for part in _obstacles(packer, words, logger):
             raise Refused(
@@ -62,10 +64,26 @@ def send_loggers(packer: Packer, words: frozenset[str]) -> None:
         usual = logging.WARNING if logger is logging.root else logging.NOTSET, True, False
         if (state := (logger.level, logger.propagate, logger.disabled)) != usual:
             settings[logger.name] = state
+        if logger.handlers:
+            levels = [h.level for h in logger.handlers if type(h) is not logging.NullHandler]
+            handlers[logger.name] = min(levels, default=sys.maxsize)
     if "loggerDict" in words:
         raise Refused("logging's loggerDict cannot be sent; name the loggers that the job needs")
-    if settings or manager.disable:
-        packer.call(f"{SUPPORT}.set_loggers", settings, manager.disable, user="logging")
+    if settings or handlers or manager.disable:
+        packer.call(f"{SUPPORT}.set_loggers", settings, handlers, manager.disable, user="logging")
+
+
+def written_lines(packer: Packer) -> dict[str, dict[int, str]]:
+    """Those of the sent definitions, as a traceback here would show them, if the job makes one."""
+    found: dict[str, dict[int, str]] = {}
+    if any(_uses(packer, module) for module in ("logging", "traceback", "warnings")):
+        for snippet, _, _ in packer.sent:
+            lines = found.setdefault(snippet.filename, {})
+            for number, sent in enumerate(snippet.text.split("\n"), snippet.first_line):
+                written = linecache.getline(snippet.filename, number)
+                if sent or written.isspace():
+                    lines[number] = written
+    return found
 
 
 def _obstacles(packer: Packer, words: frozenset[str], logger: Any) -> Iterator[Any]:

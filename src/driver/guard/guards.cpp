@@ -21,6 +21,7 @@
 #include "driver/guard/later_library.h"
 #include "driver/guard/library_code.h"
 #include "driver/guard/package_guards.h"
+#include "driver/guard/source_lines.h"
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
 #include "driver/guard/zone_names.h"
@@ -199,8 +200,12 @@ void guard_randomness() {
             setstate(self, state);
             mark_seeded(self, true);
           }));
-  guard(random, {"random", "getrandbits", "getstate"}, kRandom,
-        [shared](const py::args&) { return shared.attr("__dict__").contains("random"); });
+  const Test is_unseeded = [shared](const py::args&) {
+    return shared.attr("__dict__").contains("random");
+  };
+  guard(random, {"random", "getrandbits"}, kRandom, is_unseeded);
+  random.attr("getstate") = checked(
+      PyMethod_New(guarded(type.attr("getstate"), kRandom, is_unseeded).ptr(), shared.ptr()));
   // Its base class seeds itself from the kernel, in C.
   auto* const base = reinterpret_cast<PyTypeObject*>(library_object("_random.Random").ptr());
   static const initproc real_init = base->tp_init;
@@ -323,6 +328,7 @@ void install_guards() {
   guard_missing_modules();
   guard_locks();
   let_pprint_take_stand_ins();
+  install_source_lines();
   install_tripwires();
   watch_dict_iterators();
   install_zone_names();

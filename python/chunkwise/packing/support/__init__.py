@@ -14,6 +14,7 @@ from . import (
     describing,
     hashes,
     members,
+    messages,
     modules,
     of_packages,
     package_makers,
@@ -30,8 +31,8 @@ _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
 
 @functools.cache
 def support_text(has_foreign: bool) -> str:
-    parts = [members, hashes, recipes, describing, rebuilding, modules, originals, checking]
-    parts += [stand_ins] * has_foreign
+    parts = [members, hashes, recipes, describing, rebuilding, messages, modules, originals]
+    parts += [checking] + [stand_ins] * has_foreign
     return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))
 
 

@@ -11,6 +11,7 @@ from typing import Any
 from .describing import Description, describe
 from .hashes import LostHashes, put_hash
 from .members import members_of
+from .messages import written_lines
 from .modules import list_as, mark_unsent, refusing
 from .of_packages import compare_packages
 from .originals import Originals, watch_originals
@@ -28,6 +29,7 @@ def prepare(text: str) -> dict[str, Any]:
     global hashes_texts_alike
     expected: dict[str, Any] = json.loads(text)
     hashes_texts_alike = expected["hash_of_text"] == hash("text")
+    written_lines.update(expected["lines"])
     context = expected["decimal"]
     for signals in "traps", "flags":
         context[signals] = [getattr(decimal, name) for name in context[signals]]

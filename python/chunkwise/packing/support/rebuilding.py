@@ -60,14 +60,6 @@ def add_aliases(kind: Any, aliases: dict[Any, Any]) -> None:
     kind._value2member_map_.update(aliases)
 
 
-def set_loggers(settings: dict[str, tuple[int, bool, bool]], disabled_up_to: int) -> None:
-    logging = __import__("logging")
-    for name, state in settings.items():
-        logger = logging.getLogger(name)
-        logger.level, logger.propagate, logger.disabled = state
-    logging.disable(disabled_up_to)  # This also forgets which levels were enabled.
-
-
 # What `available_timezones` gives, if the job may call it, with the file of a machine's own zone.
 zone_names: dict[str, bytes | None] | None = None
 

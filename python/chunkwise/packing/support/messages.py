@@ -1,0 +1,48 @@
+"""What a job says through `logging` and `traceback` is what it would say in the client."""
+
+import functools
+import json
+import sys
+from typing import Any
+
+LOG_MARK = "\x1elog "  # In what a job prints, a record for the client's handlers follows this.
+# The client fills these in, or has their text.
+_NOT_RELAYED = """args asctime exc_info message process processName relativeCreated taskName thread
+    threadName""".split()
+
+# By filename and number, the job's lines as the analyst wrote them (driver/guard/source_lines.h).
+written_lines: dict[str, dict[str, str]] = {}
+
+
+def set_loggers(
+    settings: dict[str, tuple[int, bool, bool]], handlers: dict[str, int], disabled_up_to: int
+) -> None:
+    """`handlers` has, for each logger with handlers in the client, the least level of those."""
+    logging = __import__("logging")
+    for name, state in settings.items():
+        logger = logging.getLogger(name)
+        logger.level, logger.propagate, logger.disabled = state
+    for name, level in handlers.items():
+        relay = logging.StreamHandler(sys.stderr)
+        relay.level, relay.format = level, functools.partial(_relayed, name)
+        logging.getLogger(name).addHandler(relay)
+    logging.disable(disabled_up_to)  # This also forgets which levels were enabled.
+
+
+def _relayed(logger: str, record: Any) -> str:
+    fields = {name: getattr(record, name) for name in vars(record) if name not in _NOT_RELAYED}
+    fields["msg"] = record.getMessage()
+    if record.exc_info and not record.exc_text:
+        fields["exc_text"] = sys.modules["logging"].Formatter().formatException(record.exc_info)
+    return LOG_MARK + json.dumps([logger, fields], default=str, skipkeys=True)
+
+
+def written_column(sent: bytes, written: bytes, column: int, is_end: bool) -> int:
+    """Where a place in a line that the client has edited was before that."""
+    matcher = __import__("difflib").SequenceMatcher(None, sent, written, autojunk=False)
+    for kind, start, end, written_start, written_end in matcher.get_opcodes():
+        if start <= column - is_end < end:
+            if kind == "equal":
+                return int(written_start + column - start)
+            return int(written_end if is_end else written_start)
+    return column
