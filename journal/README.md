@@ -175,6 +175,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Jobs with packages, at first sight](packages-at-first-sight.md)
 - [Scoring in the analyst's own batches](batches-for-packages.md)
 - [NumPy's numbers and arrays in loops](numpy-numbers-and-arrays-in-loops.md)
+- [Pieces take only what has a row](rows-for-pieces.md)
 - [Trained models as plain Python](trained-models.md)
 - [Newer clients: accept what has been shown to agree](newer-clients.md)
 - [Newer clients: differences that only the data brings out](newer-clients-at-run-time.md)

@@ -82,9 +82,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-538: A function had another class in pieces](wrong-538-class-of-a-function.md)
 - [hang-544: A loop over the records of two tables did not end](hang-544-records-lost-their-columns.md)
 - [wrong-923: A node that had not joined gave an empty audit record](wrong-923-an-empty-audit-from-a-starting-node.md)
+- [hang-1030: Rule objects that call rules crashed the driver](hang-1030-rules-that-call-rules.md)
 
 ## A name or value changed as it travelled
 
+- [wrong-1001, 1002 and 1003: Values changed on the way to pieces, or from them](wrong-1001-values-changed-in-split-loops.md)
 - loss-9: [Keys that became one over HTTP](loss-9-nanoseconds-over-http.md)
 - loss-9: [Saved keys that differed became one](loss-9-saved-keys-become-one.md)
 - wrong-5: [One element that was twice in a large collection became two](wrong-5-one-element-twice.md)
@@ -727,7 +729,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-912: Items were used only after their generator had ended](wrong-912-items-were-used-after-their-generator-ended.md)
 - [wrong-915: An object that was made after a stop was hashed twice](wrong-915-an-object-made-after-a-stop-was-hashed-twice.md)
 - [wrong-916: A format hid a read that changes something](wrong-916-a-format-hid-a-read.md)
-- [wrong-919: A generator's effects on a variance's arithmetic, or on weights, come too early (open)](wrong-919-a-generator-s-effects-on-a-mean.md)
+- [wrong-919: A generator's effects on a variance's arithmetic, or on weights, came too early](wrong-919-a-generator-s-effects-on-a-mean.md)
+- [wrong-1005: A job's `log.info` vanished, and its tracebacks had no lines](wrong-1005-logs-and-tracebacks.md)
 
 ## Other causes
 

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "cpython/nans.h"
 #include "cpython/record_dicts.h"
+#include "cpython/rows.h"
 #include "cpython/set_twins.h"
 #include "program/set_order.h"
 
@@ -83,6 +84,7 @@ void start_python(const char* executable) {
   for (const char* name : preloaded_modules()) {
     pybind11::module_::import(name);
   }
+  load_rows();
   let_library_take_records();
   watch_nans();
   pybind11::module_::import("site").attr("setquit")();  // For exit() and quit().

@@ -9,6 +9,7 @@
 #include "cpython/objects.h"
 #include "cpython/package_watch.h"
 #include "cpython/packages.h"
+#include "cpython/rows.h"
 #include "cpython/scalars.h"
 #include "program/packages.h"
 
@@ -181,6 +182,7 @@ void leave_to_driver() {
 }  // namespace
 
 void load_listed_calls() {
+  load_package_rows();
   state.module = PyImport_AddModule("_packages");
   py::exec(kSource, state.module.attr("__dict__"));
   state.module.attr("leave_to_driver") = py::cpp_function(leave_to_driver);

@@ -7,6 +7,7 @@
 #include "cpython/objects.h"
 #include "cpython/package_calls.h"
 #include "cpython/packages.h"
+#include "cpython/rows.h"
 #include "cpython/scalars.h"
 #include "program/built_times.h"
 
@@ -29,6 +30,14 @@ const KnownTypes& known() {
 
 [[noreturn]] void refuse(py::handle object) {
   throw NotPlainData(fmt::format("a {}", Py_TYPE(object.ptr())->tp_name));
+}
+
+// An entry of its `__dict__`, which make_instance would give to a property or a slot of that name.
+void require_own_attribute(py::handle object, py::handle name) {
+  if (!PyUnicode_CheckExact(name.ptr())) throw NotPlainData("an attribute whose name is no str");
+  PyObject* const member = _PyType_Lookup(Py_TYPE(object.ptr()), name.ptr());
+  if (member != nullptr && Py_TYPE(member)->tp_descr_set != nullptr)
+    throw NotPlainData("an object with an attribute that its class hides");
 }
 
 // Of a container, whose copy would have only its items.
@@ -58,16 +67,7 @@ py::object address_recipe(py::handle object, std::string_view type) {
   return py::make_tuple(number(object.attr("network_address")), object.attr("prefixlen"));
 }
 
-// Such an object also keeps what it has worked out. Any other attribute is the job's.
-bool has_own_attributes(py::handle object) {
-  const py::dict attributes = py::getattr(object, "__dict__", py::dict());
-  return std::any_of(attributes.begin(), attributes.end(), [&](const auto& entry) {
-    return !among(py::str(entry.first).template cast<std::string>(),
-                  {"network_address", "broadcast_address", "netmask", "hostmask", "_prefixlen",
-                   "hosts", "network"});
-  });
-}
-
+// The rows of the table that have an encoder here.
 bool is_built_type(std::string_view name) {
   return is_address_type(name) ||
          among(name, {"uuid.UUID", "struct.Struct", "string.Template", "builtins.complex",
@@ -141,6 +141,7 @@ class ValueReader {
       return Value::of_items(Kind::kFunction, {}, definitions_.add_function(object));
     }
     if (const auto name = library_name(type)) {
+      if (is_built_type(*name) && !has_row(type)) refuse(object);
       // Getters may count as functions instead.
       if (is_built_type(*name) && !is_adapter(object))
         built_types().emplace(for_ever(py::reinterpret_borrow<py::object>(type)).ptr(), *name);
@@ -193,6 +194,7 @@ class ValueReader {
     const auto built = [&](const py::tuple& arguments, const std::string& maker) {
       return Value::of_text(Kind::kBuilt, maker, items_of(arguments));
     };
+    if (holds_more_than_its_row(object)) refuse(object);
     if (type == "re.Pattern") {
       return built(py::make_tuple(object.attr("pattern"), object.attr("flags")), "re.compile");
     }
@@ -205,10 +207,7 @@ class ValueReader {
         throw NotPlainData("an uncached time zone");
       return built(py::make_tuple(key), type);
     }
-    if (is_address_type(type)) {
-      if (has_own_attributes(object)) refuse(object);
-      return built(py::make_tuple(address_recipe(object, type)), type);
-    }
+    if (is_address_type(type)) return built(py::make_tuple(address_recipe(object, type)), type);
     if (type == "struct.Struct") return built(py::make_tuple(object.attr("format")), type);
     if (type == "string.Template") {
       if (py::len(object.attr("__dict__")) != 1) refuse(object);
@@ -275,6 +274,8 @@ class ValueReader {
       add(py::str("value"), object.attr("_value_"));
     } else if (PyTuple_Check(object.ptr())) {
       require_no_attributes(object);
+      if (py::len(object.attr("_fields")) != static_cast<size_t>(Py_SIZE(object.ptr())))
+        throw NotPlainData("a named tuple with other items than its fields");
       Py_ssize_t position = 0;
       for (const py::handle name : object.attr("_fields")) {
         add(name, PyTuple_GET_ITEM(object.ptr(), position++));
@@ -288,6 +289,7 @@ class ValueReader {
         if (py::hasattr(object, name)) add(name, object.attr(name));
       }
       for (const auto [name, value] : py::dict(py::getattr(object, "__dict__", py::dict()))) {
+        require_own_attribute(object, name);
         add(name, value);
       }
       if (!is_frozen(object)) note_mutable(object);
@@ -338,6 +340,8 @@ class ValueReader {
 }  // namespace
 
 bool is_rebuilt(py::handle object) {
+  if (is_package_class(Py_TYPE(object.ptr())))
+    return library_object("_packages.is_fixed")(object).cast<bool>();
   if (PyCFunction_Check(object.ptr()) || PyMethod_Check(object.ptr()))
     return library_name(object).has_value();
   return is_built_type(library_name(object.get_type()).value_or(""));

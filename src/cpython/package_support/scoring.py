@@ -3,10 +3,12 @@
 Those that multiply matrices are not among them: BLAS treats a row by its place in the matrix.
 """
 
+import io
 import pickle
 from typing import Any
 
 from .listed_calls import helper, np
+from .values import Pickler
 
 TREES = """DecisionTreeClassifier DecisionTreeRegressor ExtraTreesClassifier ExtraTreesRegressor
     GradientBoostingClassifier GradientBoostingRegressor HistGradientBoostingClassifier
@@ -15,6 +17,18 @@ TREES = """DecisionTreeClassifier DecisionTreeRegressor ExtraTreesClassifier Ext
 ITEM_BY_ITEM = """Binarizer MaxAbsScaler MinMaxScaler OneHotEncoder OrdinalEncoder RobustScaler
     SimpleImputer StandardScaler""".split()
 ROWS_IN_PART = 8192
+
+
+class PartPickler(Pickler):
+    @staticmethod
+    def layout_recipe(array: Any) -> Any:
+        """No score of these models depends on it."""
+        return None if array.flags.forc else (np.asarray, (array.copy("K"),))
+
+
+def pickled_part(part: Any) -> bytes:
+    PartPickler(file := io.BytesIO(), 5).dump(part)
+    return file.getvalue()
 
 
 def goes_by_rows(model: Any, names: list[str]) -> bool:
@@ -42,12 +56,12 @@ def parts_to_score(model: Any, rows: Any) -> list[bytes]:
     count = max(len(rows) // ROWS_IN_PART, 2)
     cuts = [len(rows) * number // count for number in range(count + 1)]
     items = getattr(rows, "iloc", rows)
-    return [pickle.dumps(items[a:b]) for a, b in zip(cuts, cuts[1:])] if cuts[1] > 1 else []
+    return [pickled_part(items[a:b]) for a, b in zip(cuts, cuts[1:])] if cuts[1] > 1 else []
 
 
 @helper
 def score_part(model: Any, method: str, part: bytes) -> bytes:
-    return pickle.dumps(getattr(model, method)(pickle.loads(part)))
+    return pickled_part(getattr(model, method)(pickle.loads(part)))
 
 
 def join_scores(parts: list[bytes]) -> Any:

@@ -1,26 +1,29 @@
 """The values of packages that may go to pieces, and come back from them."""
 
 import copy
+import functools
 import io
 import itertools
 import pickle
 import sys
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from decimal import Decimal
 from typing import Any
 
 from .listed_calls import np
 
-# Their fitted models draw no random numbers and keep no notes as they score.
+ROWS: Any = sys.modules.get("_rows")  # The table of types that may cross (cpython/rows.h).
+# Pieces may run their code. Their models draw no random numbers and keep no notes as they score.
 OF_SKLEARN = """_loss calibration cluster compose covariance decomposition._pca
     decomposition._truncated_svd discriminant_analysis dummy ensemble feature_extraction
     feature_selection impute._base impute._knn
     isotonic linear_model metrics mixture model_selection multiclass multioutput
     naive_bayes neighbors neural_network._multilayer_perceptron
     neural_network._stochastic_optimizers pipeline preprocessing svm tree utils"""
-OTHER_HOMES = """builtins collections copyreg datetime decimal functools zoneinfo _loss lightgbm
-    numpy pandas pyarrow pytz re scipy.sparse scipy.spatial scipy.special scipy.stats xgboost"""
+OTHER_HOMES = """_rows builtins collections copyreg datetime decimal functools zoneinfo _loss
+    lightgbm numpy pandas pyarrow pytz re scipy.sparse scipy.spatial scipy.special scipy.stats
+    xgboost"""
 HOMES = (*(f"sklearn.{n}." for n in OF_SKLEARN.split()), *(f"{n}." for n in OTHER_HOMES.split()))
 PLAIN = {bool, bytes, float, int, str, type(None)}
 FIXED = "Interval NAType NaTType Period Timedelta Timestamp".split()
@@ -120,13 +123,13 @@ def root_of(array: Any) -> Any:
 
 
 def view_recipe(array: Any) -> Any:
-    """A strided array keeps its strides, on which the bits of a product depend."""
+    """A strided array keeps its strides, on which the bits of a product depend. Else None."""
     if array.flags.forc:
         is_open = array.ndim > 1 and 1 in array.shape  # Such an axis may have any stride.
         if is_open and array.size and array.flags.writeable and array.dtype.kind != "T":
             if (items := array.copy("A")).strides != array.strides:
                 return np.ndarray, (array.shape, array.dtype, items, 0, array.strides)
-        return NotImplemented
+        return None
     root = root_of(array)
     is_near = root.flags.forc and root.nbytes <= max(16 * array.nbytes, 1 << 20)
     if not is_near or root.dtype.kind not in "biufc" or not array.flags.writeable:
@@ -135,55 +138,77 @@ def view_recipe(array: Any) -> Any:
     return np.ndarray, (array.shape, array.dtype, root, offset, array.strides)
 
 
-def has_added_members(value: Any) -> bool:
-    """Of an array, a frame or an index."""
-    added = {name for name in getattr(value, "__dict__", ()) if not hasattr(type(value), name)}
-    if is_frame(value):
-        return not added <= {"_attrs", *value._internal_names_set, *value._metadata}
-    return any(name[0] != "_" and name != "sortorder" for name in added)
+def refuse_impure_model(model: Any) -> None:
+    options = vars(model)
+    draws = options.get("strategy") in ("stratified", "uniform") and "dummy" in model.__module__
+    if draws or options.get("copy") is False:
+        raise pickle.PicklingError(type(model).__name__)
 
 
-def is_long_long(value: Any) -> bool:
-    """Such a dtype pickles as that of `int64` or `uint64`, whose numbers have another class."""
-    return isinstance(value, np.dtype) and value.char in "qQ"
+def refuse_changeable_items(array: Any) -> None:
+    if array.dtype.hasobject and any_changeable([array]):
+        raise pickle.PicklingError("array of changeable objects")
 
 
-def loses_state(value: Any) -> bool:
-    """Whether its own pickle gives a value that a job could tell from it."""
-    if isinstance(value, np.ndarray):
-        if hasattr(value, "hardmask") and (value.hardmask or value.mask is np.ma.nomask):
-            return True
-        return not value.dtype.isnative or has_added_members(value)
-    if isinstance(value, (np.str_, np.bytes_)):
-        return bool(value.endswith("\0" if isinstance(value, str) else b"\0"))
-    if is_long_long(value):
-        return not value.isbuiltin
-    if type(value).__module__ == "pandas._libs.tslibs.offsets":
-        if (days := getattr(value, "calendar", None)) is not None:
-            made = pickle.loads(pickle.dumps(value)).calendar
-            pairs = (days.weekmask, made.weekmask), (days.holidays, made.holidays)
-            return not all(itertools.starmap(np.array_equal, pairs))
-    return is_frame_or_index(value) and has_added_members(value)
+def refuse_duplicates(matrix: Any) -> None:
+    """Reading it would sort its entries and add up its duplicates, in place."""
+    if not getattr(matrix, "has_canonical_format", True):
+        raise pickle.PicklingError("sparse matrix before sum_duplicates")
+
+
+def refuse_uncached(zone: Any) -> None:
+    """Zones go by identity, and only the cache's own is one object wherever it is asked for."""
+    if zone.key is None or type(zone)(zone.key) is not zone:
+        raise pickle.PicklingError("uncached time zone")
+
+
+@functools.cache
+def require_home(module: str | None, name: str) -> None:
+    if not f"{module or 'builtins'}.".startswith(HOMES):
+        raise pickle.PicklingError(name)
+
+
+def refuse_foreign_code(code: Any) -> None:
+    require_home(code.__module__, code.__name__)
+    if type(getattr(code, "__self__", None)).__module__.startswith("numpy.random"):
+        raise pickle.PicklingError(code.__name__)
+
+
+@functools.cache
+def way_of(kind: type) -> tuple[Callable[[Any], None] | None, Any]:
+    """What else keeps an object of the class out of pieces, and its row. One without a row goes
+    by its name, or as its attributes."""
+    if issubclass(kind, type) or "function" in kind.__name__:  # Cython's too.
+        return refuse_foreign_code, None
+    require_home(home := kind.__module__, kind.__name__)
+    if kind is object:  # It is nothing but its identity.
+        raise pickle.PicklingError("bare object")
+    if (row := ROWS.row_of(kind)) is None and not ROWS.is_plain_class(kind):
+        raise pickle.PicklingError(kind.__name__)
+    if home.startswith("sklearn.") and hasattr(kind, "fit"):
+        return refuse_impure_model, row
+    if home.startswith("scipy.sparse"):
+        return refuse_duplicates, row
+    if home.startswith("zoneinfo"):
+        return refuse_uncached, row
+    return refuse_changeable_items if np and issubclass(kind, np.ndarray) else None, row
 
 
 class Pickler(pickle.Pickler):
+    """It takes a value apart as its row says, unless that holds more than the row names."""
+
     def reducer_override(self, part: Any) -> Any:
-        is_named = isinstance(part, type) or "function" in type(part).__name__  # Cython's too.
-        home = (part if is_named else type(part)).__module__ or "builtins"
-        options = vars(part) if home.startswith("sklearn.") and hasattr(part, "fit") else {}
-        draws = options.get("strategy") in ("stratified", "uniform") and "dummy" in home
-        if draws or options.get("copy") is False or not f"{home}.".startswith(HOMES):
-            raise pickle.PicklingError(getattr(part, "__name__", type(part).__name__))
-        if type(part).__name__ in ("MaskedArray", "ndarray", "recarray") and any_changeable([part]):
-            raise pickle.PicklingError("array of changeable objects")
-        # Reading it would sort its entries and add up its duplicates, in place.
-        if home.startswith("scipy.sparse") and not getattr(part, "has_canonical_format", True):
-            raise pickle.PicklingError("sparse matrix before sum_duplicates")
-        if np and loses_state(part):
-            raise pickle.PicklingError(f"{type(part).__name__} that its pickle would change")
-        if np and is_long_long(part):
-            return np.dtype, (part.char,)
-        return view_recipe(part) if np and type(part) is np.ndarray else NotImplemented
+        check, row = way_of(type(part))
+        if check:
+            check(part)
+        if row is None:
+            return NotImplemented
+        if row.extras and (extras := row.extras(part)):
+            raise pickle.PicklingError(f"{type(part).__name__} with the attribute {extras[0][0]}")
+        layout = self.layout_recipe(part) if np and type(part) is np.ndarray else None
+        return layout or (row.take(part) if row.take else NotImplemented)
+
+    layout_recipe = staticmethod(view_recipe)
 
 
 class Keeper(Pickler):

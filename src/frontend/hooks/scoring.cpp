@@ -9,6 +9,8 @@
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
+#include "frontend/scoped.h"
+#include "frontend/source/rare_features.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -38,7 +40,10 @@ py::object score_in_parts(py::handle method, py::handle rows) try {
   const py::object name = method.attr("__name__");
   if (py::len(rows) <= current_run().spreader->least_work() || !is_scoring_method(text_of(name)))
     return {};
-  const py::list parts = library_object("_packages.parts_to_score")(model, rows);
+  const py::list parts = [&] {
+    const Scoped looking(splitter_is_looking, true);
+    return library_object("_packages.parts_to_score")(model, rows);
+  }();
   if (parts.empty() || !CW_OPTIMISE("scored_in_parts")) return {};
   const py::list scores =
       Models::get().helper("scored_parts")(library_object("_packages.score_part"), model, name,
