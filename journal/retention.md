@@ -64,3 +64,4 @@ one true time would hide a second writer's counts, and a stale table would never
 2001, 2010, 2015) all make a fresh count look at least ten years old. So the limit of 1980 became nine years ago, and the rule
 stores the year from which its owner vouches for older times. An old stored rule pauses rather than guess. Earlier origins
 (1900, 1601) give times in the future, and lose nothing. Zero and less stay "long ago", as released: they are that in every unit.
+That was wrong, as they [mostly mean no time at all](bugs/loss-1012-retention-deleted-marks-for-no-time.md).

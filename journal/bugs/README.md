@@ -236,6 +236,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [file-771: A stale recorded type changed a partition's values](file-771-more-stale-pandas-types.md)
 - [file-776: A pattern with `[[=a=]]` matched no file from Python](file-776-named-letters-in-patterns.md)
 - [file-774: A partition that was cast in Arrow gets its earlier type](file-774-a-partition-cast-in-arrow.md)
+- [loss-1012: Retention deleted records whose time was a mark for "none"](loss-1012-retention-deleted-marks-for-no-time.md)
+- [loss-1013: A load into a new table dropped rows that shared a key](loss-1013-a-load-dropped-rows-of-one-key.md)
+- [file-1014: A float32 in a folder's name, and two ambiguous names in Parquet](file-1014-float32-and-names-in-parquet.md)
 
 ## What might be the last copy was removed, or went unchecked
 

@@ -12,4 +12,18 @@ A row whose words above numbers all say that there is no value, such as `Unknown
 
 `test_a_first_record_is_not_taken_for_the_header` in `tests/system/test_load_headers.py` shows it. The price is that `Name,City` above `Ann,Paris` needs `--header-line 1` for a new table without a key.
 
-**Still open, and no fix is possible.** A first record of words above dates and numbers, where nothing names a column, is byte for byte a header. To stop there would refuse every ordinary file. Release 0.4 called this a limit, and its test expected the bug. That was a mistake: the test expects the right outcome again, as a known issue.
+## It asks
+
+Release 0.5 held that no fix was possible, since "to stop there would refuse every ordinary file". An independent reviewer (a model) showed that this was wrong. `--key` names the header, and a load with no key stops anyway.
+Only a new table with `--line-column` alone rested on the guess.
+
+So there the load now always asks for `--header-line` or `--columns`, unless the table, an earlier file, `--type`, `--ignore` or `--rename` names a field of the row. The rules about kinds, lower case and words such as `TBD` are deleted, 70 lines in all.
+
+| option | why not |
+|---|---|
+| keep trusting a row in lower case above capitals | `anonymous,pending` above `Ann,5` is a record |
+| keep trusting the blank first name that pandas writes | a record may lack its first value. It saved one option for one writer |
+
+**Cost.** An ordinary file that is loaded into a new table with `--line-column` and nothing else needs `--header-line 1`. Later loads into that table do not.
+
+**Tests.** `test_a_first_record_with_a_word_for_a_number_is_not_lost` and `test_an_option_that_names_a_column_shows_the_header`. The other tests of headers follow the message's advice where it asks, and so check the line that it names.

@@ -28,6 +28,26 @@ The same tester found sound files that were refused: records below a title such 
 An independent tester (a model) found that one voided sale or opening balance made all later `Daily total` rows load, since a group began only after a total that added up. Now a labelled row is also tried against the rows since
 the last labelled miss. If it is their exact sum, of two terms and three digits, both stop the load (`test_a_total_that_leaves_out_a_row_hides_no_others`).
 
-**Still open.** A row such as `Gross Profit` has no word for a total and lies inside the next group, whose total then misses and loads. Trying every row as a group's start would match plain files by chance.
+## A total below a row such as `Gross Profit`
 
-**Still open, and no fix is possible.** A total with an unknown label is byte for byte a record. Release 0.4 called this a limit, and its test expected the bug. That was a mistake: the test expects the right outcome again, as a known issue.
+That row has no word for a total and lies inside the next group, whose total then missed and loaded. We had held that trying every row as a group's start would match plain files by chance. An independent reviewer (a model) pointed out
+that only rows with a word for a total need be tried, and plain files have few.
+
+Such a row now stops the load if it is the exact sum of a run of up to 1,000 rows just above. Chance matches one in about as many tries as the mean term is large, so:
+
+| the row | must match |
+|---|---|
+| has a number of three digits or more | in that column, over two rows or more |
+| has no text of its own | in all its numbers outside the key; or in all over one row, if each has three digits |
+
+A label that comes often and seldom matches, as `Colgate Total` does, is still a record's name. Only a match of three digits counts against that.
+
+The [6,000 plain files](file-26-totals-without-a-word.md) of the earlier trial have no such word, so this rule cannot stop them. A new trial had 1,200 files of 4 to 300 rows, and 765 of them had shops such as `Total Wine` and `Dim Sum`:
+
+| amounts | files with such names | stopped before | stopped now |
+|---|--:|--:|--:|
+| 1 to 20 | 252 | 1 | 2 |
+| 1 to 2,000 | 257 | 0 | 0 |
+| 0.01 to 99.98 | 256 | 0 | 0 |
+
+**Test.** `test_a_total_of_any_run_of_rows_stops_the_load`. `Gross Profit` itself is [loaded as it is written](file-26-totals-without-a-word.md).

@@ -6,17 +6,17 @@
 
 **Cause.** Arrow keeps what pandas recorded of the column, and leaves the column's own type out of the files.
 
-**Open, and no reader can fix it.** With pyarrow 25.0 and pandas 3.0, the folders' names and the files' bytes equal those that `to_parquet` writes for the frame that was not cast. So one of the two gets another type, or both are refused.
+**No reader can tell.** With pyarrow 25.0 and pandas 3.0, the folders' names and the files' bytes equal those that `to_parquet` writes for the frame that was not cast. So one of the two gets another type, or both are refused.
 
 | option | why not |
 |---|---|
 | go by the names, as 0.4 did | it changes the ordinary frame's text on a guess, against what the files say |
-| refuse when names and record differ | it refuses that frame, which loads rightly |
+| keep the recorded type, with a note, as 0.5 did | the note comes with a table that is already made, and a script does not read it |
 | tell the writers apart | pandas writes through Arrow, and the bytes are the same |
 
-**What changed.** It is no longer silent. When a new column takes a recorded type, and the names alone look like an `int`, a `bool` or a `float` instead, a note says so and gives the `types=` to use.
-A cast to text gets no note, as every number could be one, and nor does one between floats and decimals. Both keep the recorded type.
+**Fix.** When a new column would take a recorded type, and the names alone look like an `int`, a `bool` or a `float` instead, the load stops and gives both `types=`.
+A cast to text is not asked about, as every number could be one, and nor is one between floats and decimals. There the record and the spelling agree, and the value is as it is written.
 
-**Tests.** In `test_partitions.py`, `test_text_that_arrow_cast_to_numbers_does_not_load_as_text` is an expected failure, and `test_a_partition_that_may_have_been_cast_gets_a_note` checks the note.
+**Test.** `test_a_partition_that_may_have_been_cast_needs_its_type` in `test_partitions.py`.
 
-**Cost.** Postal codes that were never cast get the note too, unless `types=` names their column. Untimed.
+**Cost.** Postal codes that were never cast need `types=` once, for the new table. So do floats that are all whole.

@@ -7,7 +7,7 @@ import os
 import sys
 import urllib.parse
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
 from types import TracebackType
@@ -33,8 +33,14 @@ def _describe(name: str, columns: Mapping[str, str], key: str | Sequence[str]) -
     ):
         raise InvalidInput('columns must map names to type names, as in {"id": "int"}')
     table_path(name)
-    key_columns = [key] if isinstance(key, str) else list(key)
-    return {"name": name, "columns": dict(columns), "key": key_columns}
+    return {"name": name, "columns": dict(columns), "key": _key_columns(key)}
+
+
+def _key_columns(key: object) -> list[str]:
+    names = list(key) if isinstance(key, Iterable) and not isinstance(key, str) else [key]
+    if key is not None and not all(isinstance(name, str) for name in names):
+        raise InvalidInput(f"the key must be a column's name or a list of them, not {key!r}")
+    return [] if key is None else names
 
 
 def _tag_path(name: str) -> str:
@@ -68,27 +74,28 @@ class Database:
         self,
         name: str,
         source: Any,
-        key: str | Sequence[str] = (),
+        key: str | Sequence[str] | None = None,
         *,
         types: Mapping[str, str] | None = None,
         **reading: Any,
     ) -> Table:
         """`Table.load`, but a table that does not exist is made with the columns that `source`
         has, which are shown on standard error. `types` overrides those of some."""
-        source = resolve(source, reading)
+        source, key = resolve(source, reading), _key_columns(key)
         if isinstance(source, TextFiles):
             table_path(name)
             reading |= {"key": key, "types": types or {}}
             loading.load_text_files(self._transport, name, source.paths, reading)
             with in_doubt(f"the load was made, but {name} could not be opened afterwards"):
                 return self.table(name)
-        key = [key] if isinstance(key, str) else list(key)
+        loading.refuse_text_options(reading.keys() - {"repeats"})
         table = self._find(name)
         if isinstance(source, ParquetFiles):
             known = () if table is None else table.columns
             key = [source.column_called(each, known) for each in key]
             types = {source.column_called(n, known): kind for n, kind in (types or {}).items()}
         if table is None:
+            reading["repeats"] = reading.get("repeats") or "refuse"
             wanted = _describe(name, infer_columns(source, key, types or {}), key)
             try:
                 return self._make_table(wanted, source, reading)

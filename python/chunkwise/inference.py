@@ -1,7 +1,6 @@
 """The columns for a new table, from a DataFrame, an Arrow table, Parquet files or dicts."""
 
 import itertools
-import sys
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime
 from decimal import Decimal
@@ -93,11 +92,11 @@ def _of_parquet(files: ParquetFiles, chosen: Mapping[str, str]) -> dict[str, Gue
             )
         missing = any(is_missing(each, kind or "") for each in values)
         if kind and name not in {*chosen, *guesses} and (rival := rival_of(kind, named)):
-            print(
-                f"note: column {name!r} is {kind}, as pandas recorded, but its folders' names look "
-                f"like {rival}; if it was cast in Arrow, load it into a new table with "
-                f"types={ {name: rival + '?' * missing} }",
-                file=sys.stderr,
+            raise InvalidInput(
+                f"pandas recorded column {name!r} as {kind}, but its folders' names look like "
+                f"{rival}, and a cast in Arrow leaves no trace; say "
+                f"types={ {name: kind + '?' * missing} }, or if it was cast "
+                f"types={ {name: rival + '?' * missing} }"
             )
         guesses.setdefault(name, (kind, missing))
     return guesses

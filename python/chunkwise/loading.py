@@ -8,7 +8,7 @@ import re
 import sys
 import tempfile
 import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
@@ -49,8 +49,10 @@ def load_text_files(
     options, environment = transport.command_options()
     for name, value in reading.items():
         if name in ("types", "rename"):
+            if not isinstance(value, Mapping):
+                raise InvalidInput(f"{name}= takes a dict, not {value!r}")
             name, value = name.removesuffix("s"), [f"{one}={other}" for one, other in value.items()]
-        words = [value] if isinstance(value, str | int) else value
+        words = value if isinstance(value, Iterable) and not isinstance(value, str) else [value]
         options += [f"--{name.replace('_', '-')}={word}" for word in words]
     with _as_arguments(files) as paths:
         printed = run_program(command, table, *paths, *options, environment=environment)
@@ -59,6 +61,11 @@ def load_text_files(
         -1
     ]
     return Ack(int(snapshot), int(records))
+
+
+def refuse_text_options(names: Collection[str]) -> None:
+    if names:
+        raise InvalidInput(f"{', '.join(sorted(names))} is only for CSV and JSON files")
 
 
 @contextlib.contextmanager
@@ -246,11 +253,13 @@ def load_pages(
     timeout: float,
     total: int | None = None,
     on_staged: Callable[[bytes], None] = lambda page: None,
+    before_commit: Callable[[], None] = lambda: None,
     **staging: object,
 ) -> Ack:
     load = Load(transport, path, table_id, new_id(), timeout, **staging)
     try:
         counts = load.stage(enumerate(pages), total, on_staged)
+        before_commit()
         return Ack(load.commit(len(counts)), sum(counts))
     except BaseException:
         load.abandon()

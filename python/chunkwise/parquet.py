@@ -7,6 +7,7 @@ import keyword
 import os
 import re
 import sys
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -73,6 +74,12 @@ class ParquetFiles:
             if unknown := labels - known:
                 raise InvalidInput(
                     f"{option}= names {min(unknown)!r}, which is no column of the files"
+                )
+        for file, stored in self._stored.items():
+            if twice := {label for label, n in Counter(stored).items() if n > 1} - self._ignored:
+                raise InvalidInput(
+                    f"{file} has several columns called {min(twice)!r}, as a join may give; write "
+                    "it again with a name for each, or leave them all out with ignore="
                 )
         common = Path(os.path.commonpath(paths))
         self._far = {
@@ -142,8 +149,9 @@ class ParquetFiles:
         names, found = self.names(), set()
         for number, runs in itertools.groupby(self.runs, lambda run: run.file):
             opened, unknown = _open(self.paths[number]), set()
+            plain = [place for place, leaf in enumerate(opened.schema) if _is_column(leaf)]
             for group in map(opened.metadata.row_group, range(opened.num_row_groups)):
-                for chunk in map(group.column, range(group.num_columns)):
+                for chunk in map(group.column, plain):
                     if (name := names.get(chunk.path_in_schema)) is None:
                         continue
                     if chunk.statistics is None or not chunk.statistics.has_null_count:
@@ -321,6 +329,17 @@ def _open(file: str, int96_unit: str = "us") -> Any:
         raise InvalidInput(f"cannot read {file}: {error}") from error
 
 
+def _is_column(leaf: Any) -> bool:
+    """A column "a.b" has the same path as the field b of a struct a."""
+    return bool(leaf.name == leaf.path)
+
+
+def _batches(opened: Any, size: int, groups: list[int], names: list[str]) -> Iterator[Any]:
+    """Arrow takes the names for paths, and so may give more columns."""
+    for batch in opened.iter_batches(size, groups, names):
+        yield batch if batch.schema.names == names else batch.select(names)
+
+
 def _has_interval(kind: Any) -> bool:
     """For a type in Spark's schema."""
     if not isinstance(kind, dict):
@@ -331,8 +350,18 @@ def _has_interval(kind: Any) -> bool:
 
 def _refuse_intervals(file: str, opened: Any, names: list[str]) -> None:
     """Arrow gives Parquet's own as bytes, and Spark's as bare numbers."""
-    leaves = [f"{each.path}." for each in opened.schema if each.converted_type == "INTERVAL"]
-    found = [name for leaf in leaves for name in names if leaf.startswith(f"{name}.")]
+    nested = {field.name for field in opened.schema_arrow if field.type.num_fields}
+    found = [
+        name
+        for leaf in opened.schema
+        if leaf.converted_type == "INTERVAL"
+        for name in names
+        if (
+            leaf.path == name
+            if _is_column(leaf)
+            else name in nested and leaf.path.startswith(f"{name}.")
+        )
+    ]
     marks = opened.metadata.metadata or {}
     if b"interval" in (schema := marks.get(b"org.apache.spark.sql.parquet.row.metadata", b"")):
         fields = json.loads(schema)["fields"]
@@ -355,13 +384,14 @@ def _read_file(file: str, run: Run, names: list[str], ignored: Collection[str]) 
     ]
     marks, writer = opened.metadata.metadata or {}, opened.metadata.created_by or ""
     # Spark's old timestamps wrap around if read in nanoseconds, and are cut short if not.
-    old = [c.path for c in opened.schema if c.physical_type == "INT96" and c.path in names]
+    leaves = filter(_is_column, opened.schema)
+    old = [c.path for c in leaves if c.physical_type == "INT96" and c.path in names]
     # Each thread holds a batch. A dictionary's codes take far less room than their values will.
     first: Any = next(opened.iter_batches(_PROBED_RECORDS, groups, names), ()) if groups else ()
     room = max(run.size, first.nbytes * run.records // len(first)) if len(first) else 0
     size = run.records // max(run.records // BATCH_RECORDS, room // BATCH_BYTES, 1) + 1
-    fine = _open(file, "ns").iter_batches(size, groups, old) if old else iter(())
-    for batch in opened.iter_batches(size, groups, names) if groups else ():
+    fine = _batches(_open(file, "ns"), size, groups, old) if old else iter(())
+    for batch in _batches(opened, size, groups, names) if groups else ():
         if old:
             _check_microseconds(batch, next(fine))
         part = sys.modules["pyarrow"].Table.from_batches([batch])

@@ -72,10 +72,11 @@ def in_order(
 
 
 def pages_of(
-    files: ParquetFiles, columns: Columns, runs: Sequence[Run]
+    files: ParquetFiles, columns: Columns, runs: Sequence[Run], only: Sequence[str] | None = None
 ) -> Generator[bytes, None, None]:
     """The same runs always give the same pages, whatever other columns the table has."""
-    read = files.reader(columns)
+    read = files.reader(columns, only)
+    columns = columns if only is None else {name: columns[name] for name in only}
 
     def pack(run: Run) -> Iterator[bytes]:
         done = run.first

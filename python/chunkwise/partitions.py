@@ -52,6 +52,7 @@ class Partition(NamedTuple):
     text: str | None
     kind: str | None  # The column's type, if the file records it.
     scale: int | None  # Likewise, a decimal's digits after the point.
+    is_float32: bool
 
 
 def partitions_of(file: Path, pandas_metadata: Any, writer: str) -> dict[Path, Partition]:
@@ -64,7 +65,8 @@ def partitions_of(file: Path, pandas_metadata: Any, writer: str) -> dict[Path, P
             is_none = text == _HIVE_NONE or (text == "NULL" and _OLD_DUCKDB.fullmatch(writer))
             column = recorded.get(label, {})
             kind, scale = _recorded_kind(column), (column.get("metadata") or {}).get("scale")
-            found[folder] = Partition(label, None if is_none else text, kind, scale)
+            is_float32 = column.get("pandas_type") == "float32"
+            found[folder] = Partition(label, None if is_none else text, kind, scale, is_float32)
     return found
 
 
@@ -161,6 +163,10 @@ def repeated(name: str, declared: str, value: Partition, count: int) -> Any:
         raise InvalidInput(f"column '{name}' in a folder's name: {error}") from error
     if text is not None and not _is_kept(text, scalar.as_py()):
         raise InvalidInput(f"column '{name}' in a folder's name: {declared} would not keep {text}")
+    if value.is_float32 and kind == "float64":
+        # Its name has just the digits that tell it from the other numbers of 32 bits.
+        narrow = pyarrow.scalar(text, "string").cast("float32")
+        scalar = narrow.cast(kind) if narrow.cast("string").cast(kind) == scalar else scalar
     return pyarrow.repeat(scalar, count)
 
 

@@ -17,7 +17,9 @@ class TextFiles:
 
 def resolve(source: Any, reading: dict[str, Any]) -> Any:
     """`TextFiles` or `ParquetFiles` for one or more paths, and any other source as it was. The
-    options that Parquet has are taken out of `reading`."""
+    options that Parquet has are taken out of `reading`, and so are those that are None."""
+    for name in [name for name, value in reading.items() if value is None]:
+        del reading[name]
     if isinstance(source, str | os.PathLike):
         source = [source]
     elif isinstance(source, Iterator):

@@ -8,7 +8,7 @@ import math
 import numbers
 import sys
 import time
-from collections.abc import Generator, Iterable, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from typing import Any
 
@@ -20,7 +20,7 @@ from .parquet import ParquetFiles, Run
 from .parquet_pages import pages_of, sample_of
 from .reading import PAGE_SHARE, Readable, whole_number
 from .records import CONTENT_TYPE, Record, count_in, unpack_lazily
-from .repeats import RepeatCounter
+from .repeats import RepeatCheck, check_repeats
 from .shared_loads import Share, load_number, runs_of_share
 from .sources import TextFiles, resolve
 from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeout
@@ -58,8 +58,7 @@ class Table(Readable):
             return loading.load_text_files(
                 self._transport, self.name, rows.paths, reading, "update"
             )
-        if reading:
-            raise InvalidInput(f"{', '.join(reading)} is only for CSV and JSON files")
+        loading.refuse_text_options(reading)
         if isinstance(rows, ParquetFiles):
             table_id = self._current_id(timeout)
             parts = rows.read(self.columns, self.key)
@@ -117,21 +116,22 @@ class Table(Readable):
     def load(self, source: Any, *, timeout: float = 10 * DEFAULT_TIMEOUT, **reading: Any) -> Ack:
         """Adds any amount of data, all or nothing: files or folders (CSV, JSON Lines, Parquet), or
         anything that `write` takes. `reading` has options of `chunkwise load`, for text. Parquet
-        takes `ignore`."""
+        takes `ignore` and `rename`, and all take `repeats`."""
         source = resolve(source, reading)
         if isinstance(source, TextFiles):
             return loading.load_text_files(self._transport, self.name, source.paths, reading)
-        if reading:
-            raise InvalidInput(f"{', '.join(reading)} is only for CSV and JSON files")
+        keys = RepeatCheck(self.key, reading.pop("repeats", None))
+        loading.refuse_text_options(reading)
         table_id = self._current_id(timeout)
         total = loading.count_records(source)
-        repeats = RepeatCounter(self.key)
+
+        def check() -> None:
+            keys.check(None if total is None else self._pages_with_keys(source))
+
         with contextlib.closing(self._spread_and_paginate(source)) as pages:
-            ack = loading.load_pages(
-                self._transport, self._path, table_id, pages, timeout, total, repeats.add
+            return loading.load_pages(
+                self._transport, self._path, table_id, pages, timeout, total, keys.add, check
             )
-        repeats.note()
-        return ack
 
     def load_share(
         self,
@@ -141,6 +141,7 @@ class Table(Readable):
         share: int,
         of: int,
         wait: bool = True,
+        repeats: str | None = None,
         timeout: float = 10 * DEFAULT_TIMEOUT,
         **reading: Any,
     ) -> Ack | None:
@@ -150,13 +151,36 @@ class Table(Readable):
         if reading or not isinstance(files, ParquetFiles):
             raise InvalidInput("load_share takes Parquet files, with ignore= and rename=")
         runs, table_id = runs_of_share(files.runs, share, of), self._current_id(timeout)
-        number = load_number(name, of, table_id, files.fingerprint(self.columns))
+        check_repeats(repeats)
+        number = load_number(name, of, table_id, repeats, files.fingerprint(self.columns))
         load = loading.Load(self._transport, self._path, table_id, number, timeout)
         own = Share(load, share, of, pack_batch(self.columns, []))
         with contextlib.closing(self._spread_and_paginate(files, runs)) as pages:
-            own.send(pages, sum(run.records for run in runs))
+
+            def checked() -> Iterator[bytes]:
+                if share == 0 and repeats != "last":
+                    self._check_keys_of_shares(files, repeats)
+                yield from pages
+
+            own.send(checked(), sum(run.records for run in runs))
         snapshot = own.finish(wait)
         return None if snapshot is None else Ack(snapshot, files.records)
+
+    def _check_keys_of_shares(self, files: ParquetFiles, repeats: str | None) -> None:
+        """Shares cannot make their table, so an empty one counts as new."""
+        with contextlib.suppress(Denied):  # Whoever may not read it cannot tell.
+            repeats = repeats or ("last" if self.head(1) else None)
+        keys = RepeatCheck(self.key, repeats or "refuse")
+        with contextlib.closing(self._pages_with_keys(files)) as pages:
+            for page in pages:
+                keys.add(page)
+        keys.check(self._pages_with_keys(files))
+
+    def _pages_with_keys(self, source: Any) -> Generator[bytes, None, None]:
+        if isinstance(source, ParquetFiles):
+            yield from pages_of(source, self.columns, source.runs, self.key)
+        else:
+            yield from loading.paginate(self.columns, [source])
 
     def _spread_and_paginate(
         self, source: Any, runs: Sequence[Run] | None = None
@@ -228,8 +252,8 @@ class Table(Readable):
         oldest_year: int | None = None,
     ) -> None:
         """Records go once `column` is older than `keep` (seconds, if a number). For an int column,
-        `unit` is "s", "ms", "us" or "ns" since 1970, and `oldest_year` is needed if its times go
-        back over nine years."""
+        `unit` is "s", "ms", "us" or "ns" since 1970. `oldest_year` is needed if the times go back
+        before 1980, or an int's over nine years."""
         seconds = keep.total_seconds() if isinstance(keep, timedelta) else keep
         members = {"column": column, "keep_seconds": math.ceil(seconds), "unit": unit}
         members["oldest_year"] = oldest_year

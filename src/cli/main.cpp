@@ -143,6 +143,9 @@ class CommandLine {
     add_list(load, "--type", load_.types, "COLUMN=TYPE, for a new table, or to confirm a column's")
         ->delimiter(',');
     add_list(load, "--ignore", load_.ignored, "Columns to leave out")->delimiter(',');
+    load.add_option("--repeats", load_.repeats,
+                    "Of records with one key keep the last, or refuse them as a new table does")
+        ->check(CLI::IsMember({"last", "refuse"}));
     const auto take_names = [this](const std::vector<std::string>& words) {
       for (const std::string& word : words) {
         const size_t equals = word.rfind('=');
@@ -295,7 +298,7 @@ class CommandLine {
     retention.add_option("--column", table_.column, "The column with a record's time");
     retention.add_option("--unit", table_.unit, "For an int column: s, ms, us or ns since 1970");
     retention.add_option("--oldest-year", table_.oldest_year,
-                         "If an int's times go back over 9 years");
+                         "If the times go back before 1980, or an int's over 9 years");
     CLI::App& give_up =
         add_table_command("give-up-ranges", "List or empty a table's ranges that have no copy left",
                           [this] { give_up_ranges(target_, table_); });

@@ -52,15 +52,31 @@ Error other_origin(const Column& column, int64_t time, int64_t second) {
           column.name, time, (absl::CivilSecond() + second).year()};
 }
 
-int64_t first_trusted_second(const RetentionRule& rule, int64_t now) {
+Error may_be_no_time(const Column& column, int64_t time, int64_t units) {
+  const absl::CivilSecond when = absl::CivilSecond() + (time / units - (time % units < 0 ? 1 : 0));
+  const std::string vouch = fmt::format(
+      ", or if the times do go back that far, set the rule with the first one's year, as in "
+      "--oldest-year {0} (oldest_year={0})",
+      when.year());
+  return {ErrorCode::kInvalidInput,
+          "column '{}' has values such as {}, which may stand for no time at all, and the "
+          "retention rule would delete them for good; correct those records or give them None, "
+          "which never expires{}",
+          column.name,
+          column.type == ColumnType::kInt ? fmt::to_string(time) : absl::FormatCivilTime(when),
+          when.year() > 0 ? vouch : ""};
+}
+
+// A timestamp has no other origin to be taken for.
+int64_t first_trusted_second(const Column& column, const RetentionRule& rule, int64_t now) {
   const int64_t age = std::max(kTrustedAgeSeconds, static_cast<int64_t>(rule.keep_seconds));
-  const int64_t first = std::max(kFirstLikelySecond, now - age);
+  const int64_t first =
+      std::max(kFirstLikelySecond, column.type == ColumnType::kInt ? now - age : 0);
   if (rule.oldest_year == 0) return first;
   return std::min<int64_t>(first, absl::CivilSecond(rule.oldest_year) - absl::CivilSecond());
 }
 
-// Gives `visit` the column's positive values until it returns false. Zero and less mean "long ago"
-// in every unit.
+// Gives `visit` the column's values until it returns false. Some may lie outside the bounds.
 Task<> visit_times(JobService& jobs, const ReadPoint& point, PageRequest request,
                    std::function<bool(int64_t)> visit) {
   while (true) {
@@ -69,7 +85,7 @@ Task<> visit_times(JobService& jobs, const ReadPoint& point, PageRequest request
     for (size_t row = 0; row < batch.size; ++row) {
       const Field field = batch.columns[request.columns.front()].field(ColumnType::kInt, row);
       const auto* time = std::get_if<int64_t>(&field);
-      if (time != nullptr && *time > 0 && !visit(*time)) co_return;
+      if (time != nullptr && !visit(*time)) co_return;
     }
     if (!page.resume) co_return;
     request.keys = KeySet(KeyInterval{*page.resume});
@@ -88,14 +104,15 @@ ColumnBounds between(const Schema& schema, ColumnIndex column, int64_t low, int6
 Task<> check_no_time_is_too_early(JobService& jobs, ReadPoint point, RetentionRule rule,
                                   int64_t now) {
   const Column& column = point.table.schema.columns.at(rule.column);
-  if (column.type != ColumnType::kInt) co_return;
   const auto units = static_cast<int64_t>(rule.units_per_second);
-  const int64_t first = first_trusted_second(rule, now) * units;
-  if (first <= 1) co_return;
+  const int64_t second = first_trusted_second(column, rule, now);
+  if (second <= INT64_MIN / units) co_return;
+  const int64_t first = second * units;
   PageRequest request{KeySet::all(), {rule.column}, kPageRecords};
-  request.bounds = {between(point.table.schema, rule.column, 1, first - 1)};
+  request.bounds = {between(point.table.schema, rule.column, INT64_MIN, first - 1)};
   co_await visit_times(jobs, point, std::move(request), [&](int64_t time) {
     if (time >= first) return true;
+    if (time <= 0 || column.type != ColumnType::kInt) throw may_be_no_time(column, time, units);
     if (time / units >= kFirstLikelySecond) throw other_origin(column, time, time / units);
     throw wrong_unit(column, rule, time, "delete them whatever their age");
   });
@@ -117,6 +134,7 @@ Task<> check_some_time_is_likely(JobService& jobs, ReadPoint point, RetentionRul
   std::optional<int64_t> unlikely;
   uint64_t seen = 0;
   co_await visit_times(jobs, point, std::move(request), [&](int64_t time) {
+    if (time <= 0) return true;
     // The greatest values of 32 and 64 bits are usual ways to say "never".
     if (time == INT32_MAX || time == INT64_MAX) return ++seen < kSampledRecords;
     unlikely = is_likely(time, rule.units_per_second) ? std::nullopt : std::optional(time);

@@ -1,7 +1,7 @@
 // A retention rule on an int column assumes that it counts from 1970 in some unit. Other numbers,
 // such as 20260131, seconds among milliseconds or seconds since 2001, would all look old and be
-// deleted. So the column is checked when a rule is set, and again before each expiry. For the
-// node's thread.
+// deleted. So would the marks for "no time", such as 0, -1 or the timestamp 0001-01-01. So the
+// column is checked when a rule is set, and again before each expiry. For the node's thread.
 #pragma once
 
 #include "jobs/job_service.h"

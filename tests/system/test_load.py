@@ -272,7 +272,8 @@ def test_a_float_column_rounds_only_when_told(db, table, load):
     ],
 )
 def test_no_row_is_lost_or_taken_for_another(load, text, name, cause):
-    assert cause in load(text, "--line-column", "line", name=name).stderr
+    header = ["--header-line=1"] * ("second header" in cause)
+    assert cause in load(text, "--line-column", "line", *header, name=name).stderr
 
 
 def test_text_may_span_lines_and_hold_its_columns_name(db, load):
@@ -318,22 +319,8 @@ def test_mixed_decimal_marks_do_not_enter_a_column_of_numbers(table, load):
     assert str(target.get(1).usd) == "1002.50"
 
 
-def test_records_that_replace_each_other_are_counted(db, load):
-    text = "who,n\nAnn,1\nBob,2\nAnn,3\n"
-    assert "1 of 3 records have the key (who)" in load(text, "--key", "who").stderr
-    assert rows(db, load(text, "--line-column", "line"))[-1] == ("Ann", 3, 4)
-
-
-def test_repeated_keys_are_counted_to_the_end_of_a_large_load(load):
-    keys = [*range(3_000_000), 5, 1_500_000, 2_999_999, 5]
-    made = load("id\n" + "\n".join(map(str, keys)), "--key", "id")
-    assert "4 of 3000004 records have the key (id)" in made.stderr
-
-
-def test_the_client_counts_repeated_keys_in_a_frame(db, capsys):
+def test_the_client_loads_a_frame_by_its_key(db, capsys):
     frame = pandas.DataFrame({"who": ["ann", "bob", "ann"], "n": [1, 2, 3]})
-    db.load(next(_names), frame, "who")
-    assert "1 of 3 records have the key (who)" in capsys.readouterr().err
     made = db.load(next(_names), frame, "n")
     assert "note" not in capsys.readouterr().err
     with pytest.raises(chunkwise.InvalidInput, match="exists with the key"):

@@ -45,7 +45,7 @@ def test_json_members_that_differ_in_case_are_two_columns(load, table):
     records = [(1, 5, None), (2, None, 6), (3, 7, 8)]
     assert load(lower + upper, "--key id") == records[:2]
     assert "'t' and 'T' are two columns" in load.said
-    assert load(lower * 3 + upper + both, "--key id") == records
+    assert load(lower * 3 + upper + both, "--key id --repeats last") == records
     assert load([lower, upper, both], "--key id --type t=int --type T=int") == records
     assert "name this file first" in load([lower, upper, both], "--key id --type t=int")
     assert "no column 'T'" in load(lower + upper, table=table({"id": "int", "t": "int?"}, "id"))
@@ -67,7 +67,10 @@ def test_a_column_in_a_folders_name_is_not_dropped(shared_cluster, tmp_path, nam
         file.write_text("id,n\n1,5\n")
     line = "load", f"in_folders_{name.encode().hex()}", *files, "--key=id"
     assert f"'{name}' is in the folder's name" in shared_cluster.command(*line, check=False).stderr
-    shared_cluster.command(*line, f"--ignore={name}")
+    assert (
+        "would replace it" in shared_cluster.command(*line, f"--ignore={name}", check=False).stderr
+    )
+    shared_cluster.command(*line, f"--ignore={name}", "--repeats=last")
 
 
 @pytest.mark.parametrize(

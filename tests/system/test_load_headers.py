@@ -1,8 +1,22 @@
 """No record is taken for a header or a title, and none of those for a record."""
 
+import re
+
 import pytest
 
 KEYLESS = "--line-column=line"
+
+
+@pytest.fixture
+def confirm(load):
+    """`load`, by a user who agrees when it asks whether a row of words is the header."""
+
+    def run(text, options):
+        loaded = load(text, options)
+        asked = re.search(r"a record of words; say (--header-line \d+)", str(loaded))
+        return load(text, f"{options} {asked[1]}") if asked else loaded
+
+    return run
 
 
 @pytest.mark.parametrize(
@@ -47,8 +61,8 @@ KEYLESS = "--line-column=line"
         ("word,gloss\nword,a unit\n", "--key word --second-header load", [("word", "a unit")]),
     ],
 )
-def test_the_header_and_delimiter_are_found(load, text, options, records):
-    assert load(text, options) == records
+def test_the_header_and_delimiter_are_found(confirm, text, options, records):
+    assert confirm(text, options) == records
 
 
 @pytest.mark.parametrize(
@@ -103,8 +117,8 @@ def test_the_header_and_delimiter_are_found(load, text, options, records):
         ("a\nx\ry\nz\n", "--key a --quotes none", "line end of another kind"),
     ],
 )
-def test_a_row_that_may_be_two_things_stops_the_load(load, text, options, complaint):
-    assert complaint in load(text, options)
+def test_a_row_that_may_be_two_things_stops_the_load(confirm, text, options, complaint):
+    assert complaint in confirm(text, options)
 
 
 @pytest.mark.parametrize(
@@ -166,10 +180,13 @@ def test_a_title_at_the_end_of_a_block_stops_the_load_too(load, title):
         "Pending,Unknown,Withheld\n2026-01-02,Bob,5\n",
         "Pending,NULL,Withheld\n2026-01-02,Bob,5\n",
         "Pending\n5\n6\n",
+        "Pending,Zoe,Withheld\n2026-01-02,Ann,5\n2026-01-03,Bob,6\n",
+        "anonymous,pending\nAnn,5\nBob,6\n",
+        ",Zoe,Withheld\n0,Ann,5\n",
     ],
 )
 def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):
-    assert "line 1: this looks like a record" in load(text, KEYLESS)
+    assert re.search("line 1: .* a record .*--header-line 1 .*--columns", load(text, KEYLESS))
     names = ",".join("abc"[: text.splitlines()[0].count(",") + 1])
     assert len(load(text, f"{KEYLESS} --columns {names} --second-header load")) == text.count("\n")
 
@@ -182,12 +199,12 @@ def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):
         ("Pub,4\n", "Pub,4\n", "--header-line 2"),
     ],
 )
-def test_a_record_that_equals_a_title_may_end_a_joined_file(load, titles, rows, options):
+def test_a_record_that_equals_a_title_may_end_a_joined_file(confirm, titles, rows, options):
     text, options = f"{titles}shop,n\nInn,5\n{rows}shop,n\nBar,6\n", f"{KEYLESS} {options}"
     for more in "", " --second-header skip":
-        assert "looks like the file's title again" in load(text, options + more)
-    assert len(load(text, options + " --second-header load")) == 2 + rows.count("\n")
-    assert len(load(text, options + " --second-header skip-titles")) == 2
+        assert "looks like the file's title again" in confirm(text, options + more)
+    assert len(confirm(text, options + " --second-header load")) == 2 + rows.count("\n")
+    assert len(confirm(text, options + " --second-header skip-titles")) == 2
 
 
 def test_a_title_that_no_header_follows_may_be_a_record(load):
@@ -231,9 +248,9 @@ def test_a_record_that_equals_the_title_below_it_is_not_lost(load):
         "Bob,Bonn,1\nBob,,\n{}Cy,Rome,2\n",
     ],
 )
-def test_a_record_of_one_field_may_end_a_joined_file(load, rows):
+def test_a_record_of_one_field_may_end_a_joined_file(confirm, rows):
     header = "name,city,n\n"
-    loaded = load(header + rows.replace("{}", header), KEYLESS)
+    loaded = confirm(header + rows.replace("{}", header), KEYLESS)
     assert isinstance(loaded, list) and len(loaded) == rows.count("\n"), loaded
 
 
@@ -241,9 +258,9 @@ def test_a_record_of_one_field_may_end_a_joined_file(load, rows):
     "above",
     ["June,,\nIn euros,,\n", "Eve,,\nDan,Ulm,4\n\nJune,,\n"],
 )
-def test_records_of_one_field_hide_no_title(load, above):
+def test_records_of_one_field_hide_no_title(confirm, above):
     header = "name,city,n\n"
-    assert "looks like the title" in load(
+    assert "looks like the title" in confirm(
         f"{header}Ann,Bonn,1\n{above}{header}Cy,Rome,2\n", KEYLESS
     )
 
@@ -307,7 +324,7 @@ def test_a_first_record_with_one_odd_field_is_no_second_header(load, text):
     ],
 )
 def test_a_first_record_is_not_taken_for_the_header(load, text):
-    assert "this looks like a record" in load(text, KEYLESS)
+    assert "name the columns with --columns" in load(text, KEYLESS)
     names = ",".join("abc"[: text.splitlines()[-1].count(",") + 1])
     assert len(load(text, f"{KEYLESS} --columns {names}")) == text.count("\n")
 
@@ -338,8 +355,8 @@ def test_a_title_with_another_year_begins_another_table(load, padding):
         ('"shop","a",b\n"Inn","x","y"\n"shop","a","b"\n"Bar","x","y"\n', "", 2),
     ],
 )
-def test_each_record_of_an_ordinary_file_loads(load, text, options, count):
-    loaded = load(text, options or "--key shop")
+def test_each_record_of_an_ordinary_file_loads(confirm, text, options, count):
+    loaded = confirm(text, options or "--key shop")
     assert isinstance(loaded, list) and len(loaded) == count, loaded
 
 
@@ -395,10 +412,13 @@ def test_skipping_one_files_units_drops_no_record_of_another(load):
 WORDS_FIRST = "Pending,Zoe,Withheld\n2026-01-02,Ann,5\n2026-01-03,Bob,6\n"
 
 
-@pytest.mark.known_issue("file-24")
-def test_a_first_record_of_words_above_dates_and_numbers(load):
-    loaded = load(WORDS_FIRST, KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 3
+@pytest.mark.parametrize("option", ["--type sum=int", "--ignore Shop", "--rename Sum=n"])
+def test_an_option_that_names_a_column_shows_the_header(db, load, option):
+    text = "Day,Shop,Sum\n2026-01-02,Inn,5\n"
+    assert len(load(text, f"{KEYLESS} {option}")) == 1
+    made = db.table(load.table)
+    assert len(load(text, f"{KEYLESS} {option}", made)) == 2
+    assert 'whether "Pending, Zoe, Withheld" is the header' in load(WORDS_FIRST, KEYLESS, made)
 
 
 def test_a_first_record_of_words_loads_once_the_columns_are_named(load):

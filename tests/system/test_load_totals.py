@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-KEYLESS = "--line-column=line"
+KEYLESS = "--line-column=line --header-line=1"
 
 
 SHOPS = "shop,city,amount\nInn,Bonn,5.5\nBar,Rome,6\n"
@@ -83,7 +83,8 @@ def test_a_row_that_may_be_a_record_is_left_out_only_by_its_line(load, row):
     ],
 )
 def test_skipping_totals_drops_no_record(load, text, line):
-    assert f"line {line}: this looks like" in load(text, KEYLESS + " --totals skip")
+    options = f"--line-column=line --header-line={2 if text.startswith('Sales,') else 1}"
+    assert f"line {line}: this looks like" in load(text, f"{options} --totals skip")
 
 
 @pytest.mark.parametrize(
@@ -146,8 +147,6 @@ def test_the_word_may_come_after_the_sums(load, text):
 )
 def test_an_ordinary_record_is_neither_totals_nor_a_header(load, text, options):
     key = text.split(",")[0]
-    if options == KEYLESS and key in ("user", "city"):
-        options += " --header-line 1"
     loaded = load(text, options.format(key))
     assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
 
@@ -270,7 +269,7 @@ def test_the_margins_of_pandas_are_totals(load):
     ],
 )
 def test_a_record_without_its_first_field_is_no_row_of_totals(load, text):
-    loaded = load(text, KEYLESS + " --header-line 1")
+    loaded = load(text, KEYLESS)
     assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
 
 
@@ -338,7 +337,7 @@ def test_plain_files_of_small_numbers_and_gaps_load(load):
         ]
         return "shop,n,m\n" + "".join(rows)
 
-    loaded = load([plain(random.Random(seed)) for seed in range(500)], KEYLESS + " --header-line 1")
+    loaded = load([plain(random.Random(seed)) for seed in range(500)], KEYLESS)
     assert isinstance(loaded, list) and len(loaded) == 6000, loaded
 
 
@@ -356,31 +355,6 @@ def test_dashes_may_be_a_records_values(load):
     assert len(load(SHOPS + "Pub,---,---\n-,-,-\n", KEYLESS)) == 4
     assert len(load(SHOPS + ",,-----\n", KEYLESS + " --totals load")) == 3
     assert len(load("mark\nA\n---\n", "--key mark")) == 2
-
-
-@pytest.mark.known_issue("file-26")
-def test_a_footer_that_counts_the_records(load):
-    rows = "".join(f"Shop {n},{n * 7 + 100},x,y\n" for n in range(18))
-    loaded = load(f"name,n,a,b\n{rows}Number of records,18,,\n", KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 18
-
-
-@pytest.mark.known_issue("file-26")
-def test_totals_that_are_marked_all(load):
-    groups = {"N": [611, 937, 254], "S": [173, 829, 466], "W": [358, 742, 595]}
-    rows = [
-        f"{a},{b},{n}"
-        for a, ns in groups.items()
-        for b, n in zip(["x", "y", "z", "ALL"], [*ns, sum(ns)])
-    ]
-    loaded = load("\n".join(["a,b,n", *rows]), KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 9
-
-
-@pytest.mark.known_issue("file-26")
-def test_totals_without_a_word_of_a_few_small_numbers(load):
-    loaded = load("a,b,n\nN,,15\nN,x,6\nN,y,9\nS,,6\nS,x,6\n", KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 3
 
 
 @pytest.mark.parametrize("options", [KEYLESS, KEYLESS + " --totals skip"])
@@ -451,13 +425,27 @@ INCOME_STATEMENT = (
 )
 
 
-@pytest.mark.known_issue("file-25")
 def test_a_total_below_a_result_that_has_no_word_for_it(load):
     assert "--totals 4,8," in load(INCOME_STATEMENT, KEYLESS)
 
 
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "Sales,500 Margin,310 Rent,80 Wages,140 Total_costs,220 Result,90",
+        "Sales,50 Margin,31 Rent,8 Wages,14 Total_costs,22 Result,9",
+        "Sales,50.5 Fees,3.1 Margin,31.25 Rent,8.75 Total_costs,8.75 Result,22.5",
+    ],
+)
+@pytest.mark.parametrize("options", ["--key item", "--key item --totals skip"])
+def test_a_total_of_any_run_of_rows_stops_the_load(load, rows, options):
+    text = "item,n\n" + rows.replace(" ", "\n").replace("_", " ")
+    assert "line 6: this looks like a row of totals" in load(text, options)
+    assert len(load(text, "--key item --totals 6")) == 5
+    assert len(load(text, "--key item --totals load")) == 6
+
+
 def test_results_and_totals_are_left_out_by_their_lines(load):
-    assert "--totals 4," in load(INCOME_STATEMENT, KEYLESS)
     assert len(load(INCOME_STATEMENT, KEYLESS + " --totals 4,5,8,9")) == 4
 
 
@@ -498,14 +486,35 @@ def test_a_total_among_other_figures_below_the_table(load, above, options):
     assert len(load("\n".join(rows), f"{KEYLESS} --totals {lines}")) == 3
 
 
-@pytest.mark.known_issue("file-26")
+def long_file_with_its_total_inside():
+    rows = [("Ohio" if row < 6000 else "Utah", row * row % 997 + 1) for row in range(12_000)]
+    rows.insert(6000, ("Total", sum(n for _, n in rows)))
+    return " ".join(f"{state},x,{n}" for state, n in rows)
+
+
 @pytest.mark.parametrize(
-    "rows, records",
-    [("N,x,12 N,y,8 N,z,5 N,Total,26 S,x,11 S,y,14 S,Total,24", 5), ("N,x,5 S,y,6 By:_ONS,,", 2)],
+    "rows, lines",
+    [
+        (" ".join(f"S{n},{n * 7 + 100},1" for n in range(18)) + " Number_of_records,18,", [20]),
+        ("N,x,611 N,y,937 N,ALL,1548 S,x,173 S,y,829 S,ALL,1002", [4, 7]),
+        ("N,,15 N,x,6 N,y,9 S,,6 S,x,6", [2, 5]),
+        ("N,x,12 N,y,8 N,z,5 N,Total,26 S,x,11 S,y,14 S,Total,24", [5, 8]),
+        ("N,x,5 S,y,6 By:_ONS,,", [4]),
+        ("N,x,12.5 N,x,7.25 N_Ergebnis,x,19.75 O,x,3.5 O,x,8.1 O_Ergebnis,x,11.6", [4, 7]),
+        (long_file_with_its_total_inside(), [6002]),
+    ],
+    ids=range(7),
 )
-def test_small_rounded_totals_and_a_remark_that_nothing_sets_apart(load, rows, records):
-    loaded = load("a,b,n\n" + rows.replace(" ", "\n").replace("_", " "), KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == records
+def test_a_total_that_nothing_marks_is_loaded_as_it_is_written(load, rows, lines):
+    rows = [row.replace("_", " ") for row in rows.split()]
+    text = "\n".join(["a,b,n", *rows])
+
+    def written(options):
+        return [",".join(str(v or "") for v in row) for row in load(text, f"{KEYLESS} {options}")]
+
+    assert written("") == rows
+    kept = [row for line, row in enumerate(rows, 2) if line not in lines]
+    assert written(f"--totals {','.join(map(str, lines))}") == kept
 
 
 def test_a_payout_on_the_day_of_its_charges_is_a_record(load):
@@ -520,21 +529,6 @@ def test_a_payout_on_the_day_of_its_charges_is_a_record(load):
 def test_the_german_word_for_a_result_may_be_a_records(load):
     text = "schritt;n\nStart;1200\nFrage;900\nErgebnis;650\n"
     assert load(text, "--key schritt --totals skip")[0] == ("Ergebnis", 650)
-
-
-@pytest.mark.known_issue("file-26")
-def test_the_subtotals_of_german_excel(load):
-    text = "ort;n\nNord;12,5\nNord;7,25\nNord Ergebnis;19,75\nOst;3,5\nOst;8,1\nOst Ergebnis;11,6\n"
-    loaded = load(text, KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 4
-
-
-@pytest.mark.known_issue("file-26")
-def test_a_total_that_is_sorted_into_a_long_file(load):
-    rows = [("Ohio" if row < 6000 else "Utah", row * row % 997 + 1) for row in range(12_000)]
-    rows.insert(6000, ("Total", sum(n for _, n in rows)))
-    loaded = load("state,n\n" + "".join(f"{state},{n}\n" for state, n in rows), KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 12_000
 
 
 @pytest.mark.parametrize(

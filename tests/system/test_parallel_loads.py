@@ -92,7 +92,9 @@ def test_of_shares_with_one_key_the_later_record_wins(write, target, tmp_path, o
     write("a", ids[:200], range(200))
     write("b", ids[200:], range(200, 403))
     for share in order:
-        target.load_share(tmp_path, name="monday", share=share, of=len(order), wait=False)
+        target.load_share(
+            tmp_path, name="monday", share=share, of=len(order), wait=False, repeats="last"
+        )
     assert {record.id: record.v for record in target.scan()} == dict(zip(ids, range(403)))
 
 

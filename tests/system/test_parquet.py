@@ -284,3 +284,25 @@ def test_a_type_inside_a_list_keeps_its_meaning(db, tmp_path):
         load(pyarrow.array([[672]], pyarrow.list_(months)))
     ids = pyarrow.array([uuid.UUID(int=5).bytes], pyarrow.uuid())
     assert load(pyarrow.ListArray.from_arrays([0, 1], ids)) == f'["{uuid.UUID(int=5)}"]'
+
+
+def test_two_columns_of_one_name_are_named(db, table, tmp_path):
+    file = tmp_path / "a.parquet"
+    parquet.write_table(pyarrow.table([[1], [10], [20]], ["id", "a", "a"]), file)
+    for name in next(_names), table({"id": "int", "a": "int"}, "id").name:
+        with pytest.raises(
+            chunkwise.InvalidInput, match="a.parquet has several columns called 'a'"
+        ):
+            db.load(name, file, "id")
+    assert list(db.load(next(_names), file, "id", ignore="a").scan()) == [{"id": 1}]
+
+
+@pytest.mark.parametrize("inner", [5, None, datetime(2026, 1, 1)], ids=str)
+def test_a_name_with_a_dot_is_not_the_field_of_a_struct(db, tmp_path, inner):
+    file, records = tmp_path / "a.parquet", {"a": [{"b": inner}], "id": [1], "a.b": [7]}
+    parquet.write_table(pyarrow.table(records), file, use_deprecated_int96_timestamps=True)
+    made = db.load(next(_names), file, "id", ignore=["a"])
+    assert made.columns == {"id": "int", "a_b": "int"}
+    assert list(made.scan()) == [{"id": 1, "a_b": 7}]
+    made = db.load(next(_names), file, "a.b", types={"a": "str"})
+    assert made.get(7).a.startswith('{"b":')

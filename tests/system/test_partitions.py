@@ -1,6 +1,7 @@
 """The columns in the names of a Parquet data set's folders keep their values and types."""
 
 import itertools
+import re
 from datetime import UTC, date, datetime
 from decimal import Decimal
 
@@ -39,9 +40,9 @@ def folders(tmp_path):
     "column",
     [
         [True, False],
-        ["80331", "12"],
+        ["80331", "012"],
         ["true", "NULL"],
-        [19.0, 7.0],
+        [19.0, 7.5],
         [0.1 + 0.2, 1e300],
         [2**63 - 1, -1],
         [Decimal("1.50"), Decimal("2.00")],
@@ -111,18 +112,19 @@ def test_a_recorded_type_that_the_names_belie_is_passed_over(db, tmp_path, recor
     ],
     ids=str,
 )
-def test_a_partition_that_may_have_been_cast_gets_a_note(
-    db, tmp_path, capsys, recorded, column, kind
-):
+def test_a_partition_that_may_have_been_cast_needs_its_type(db, tmp_path, recorded, column, kind):
     rows = pyarrow.Table.from_pandas(pandas.DataFrame({"id": [0, 1], "v": recorded}))
     stale = rows.set_column(1, "v", [column]).replace_schema_metadata(rows.schema.metadata)
     parquet.write_to_dataset(stale, tmp_path, ["v"])
-    db.load(next(_names), tmp_path, "id")
-    assert capsys.readouterr().err.count(f"types={ {'v': kind} }") == 1
+    with pytest.raises(chunkwise.InvalidInput) as refusal:
+        db.load(next(_names), tmp_path, "id")
+    assert str(refusal.value).endswith(f"if it was cast types={ {'v': kind} }")
+    advised = re.search(r"say types={'v': '(.*?)'}", str(refusal.value))[1]
+    made = db.load(next(_names), tmp_path, "id", types={"v": advised})
+    assert repr(values(made)) == repr(list(enumerate(recorded)))
     made = db.load(next(_names), tmp_path, "id", types={"v": kind})
     db.load(made.name, tmp_path, "id")
     assert repr(values(made)) == repr(list(enumerate(column)))
-    assert "types=" not in capsys.readouterr().err
 
 
 @pytest.mark.parametrize(
@@ -134,11 +136,25 @@ def test_names_that_agree_with_the_recorded_type_get_no_note(db, tmp_path, capsy
     assert "note:" not in capsys.readouterr().err
 
 
-@pytest.mark.known_issue("file-774")
-def test_text_that_arrow_cast_to_numbers_does_not_load_as_text(db, tmp_path):
-    rows = pyarrow.Table.from_pandas(pandas.DataFrame({"id": [0, 1], "v": ["9", "10"]}))
-    parquet.write_to_dataset(rows.set_column(1, "v", rows["v"].cast("int64")), tmp_path, ["v"])
-    assert values(db.load(next(_names), tmp_path, "id")) == [(0, 9), (1, 10)]
+@pytest.mark.parametrize("kind", ["float32", "Float32"])
+def test_a_float32_is_the_same_number_in_a_folders_name_as_in_a_file(db, table, tmp_path, kind):
+    column = pandas.Series([0.1, -0.7, 1e-9, 1.2345679e20, None], dtype=kind)
+    frame = pandas.DataFrame({"id": range(5), "v": column})
+    frame.to_parquet(tmp_path / "folders", partition_cols=["v"])
+    frame.to_parquet(tmp_path / "file")
+    expected = values(db.load(next(_names), tmp_path / "file", "id"))
+    assert expected[0] == (0, 0.10000000149011612)
+    assert values(db.load(next(_names), tmp_path / "folders", "id")) == expected
+    existing = table({"id": "int", "v": "float?"}, "id")
+    existing.load(tmp_path / "folders")
+    assert values(existing) == expected
+
+
+def test_a_name_that_no_float32_has_is_not_rounded(db, tmp_path):
+    rows = pyarrow.table(pandas.DataFrame({"id": [0], "v": pandas.Series([0.5], dtype="float32")}))
+    stale = rows.set_column(1, "v", [[0.123456789012]])
+    parquet.write_to_dataset(stale.replace_schema_metadata(rows.schema.metadata), tmp_path, ["v"])
+    assert values(db.load(next(_names), tmp_path, "id")) == [(0, 0.123456789012)]
 
 
 def test_a_later_version_replaces_no_earlier_one(db, folders, tmp_path):

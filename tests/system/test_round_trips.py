@@ -10,6 +10,7 @@ import json
 import math
 import os
 import random
+import re
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
@@ -106,6 +107,17 @@ def ordinary_values(rng):
     )
 
 
+def load_and_confirm(cluster, name, file, options, header):
+    """As a user who agrees if it asks whether the `header` is the header."""
+    done = cluster.command("load", name, file, *options, check=False)
+    asked = re.search(r'whether "(.*)" is the header or .* --header-line (\d+)', done.stderr)
+    if asked and re.findall(r"\w+", asked[1].lower()) == header:
+        return cluster.command(
+            "load", name, file, *options, f"--header-line={asked[2]}", check=False
+        )
+    return done
+
+
 def test_a_saved_table_loads_exactly_or_is_refused(shared_cluster, db, tmp_path, seeds):
     loaded = 0
     for seed in seeds:
@@ -123,7 +135,7 @@ def test_a_saved_table_loads_exactly_or_is_refused(shared_cluster, db, tmp_path,
         file, name = tmp_path / f"{seed}.csv", f"saved{seed}"
         file.write_bytes(Dialect(rng).save(names if has_header else None, rows))
         options = [way] if has_header else [way, "--key=id"]
-        done = shared_cluster.command("load", name, file, *options, check=False)
+        done = load_and_confirm(shared_cluster, name, file, options, names)
         if done.returncode != 0:
             assert f"{file}, line " in done.stderr, done.stderr
             continue
@@ -181,7 +193,7 @@ def test_a_report_loads_as_its_records_or_is_refused(shared_cluster, db, tmp_pat
         with file.open("w", newline="") as out:
             csv.writer(out).writerows(report(rng, names, rows))
         options = ["--line-column=line", *["--totals=skip"] * rng.randrange(2)]
-        done = shared_cluster.command("load", name, file, *options, check=False)
+        done = load_and_confirm(shared_cluster, name, file, options, names)
         if done.returncode != 0:
             assert f"{file}, line " in done.stderr, done.stderr
             continue

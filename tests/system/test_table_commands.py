@@ -38,7 +38,7 @@ def test_a_tables_life(shared_cluster, db, table, by_command):
 
 @pytest.mark.parametrize("unit, wrong, per_second", [("s", "ms", 1), ("ms", "ns", 1000)])
 def test_a_unit_that_would_expire_every_record_is_refused(table, unit, wrong, per_second):
-    times = [None, 0, int(NOW.timestamp()) * per_second]
+    times = [None, (SECOND - 100 * 86_400) * per_second, SECOND * per_second]
     made = table({"id": "int", "at": "int?"}, "id", [{"id": i, "at": times[i]} for i in range(3)])
     with pytest.raises(chunkwise.InvalidInput, match=f"seem to be in '{unit}'"):
         made.set_retention("at", timedelta(days=90), unit=wrong)
@@ -82,7 +82,33 @@ def test_a_count_from_another_year_is_not_taken_for_old(table, origin, unit, per
     wait_until(lambda: [record.id for record in made.scan()] == [1])
 
 
-@pytest.mark.parametrize("value", [20260131, 820_000_000])
+@pytest.mark.parametrize(
+    "unit, mark, year",
+    [
+        ("s", 0, 1970),
+        ("s", -1, 1969),
+        ("ms", -9999, 1969),
+        ("s", -62_135_596_800, 1),
+        ("ns", -(2**63), 1677),
+        (None, datetime(1970, 1, 1, tzinfo=timezone.utc), 1970),
+        (None, datetime(1970, 1, 21, 11, 37, tzinfo=timezone.utc), 1970),
+        (None, datetime(1899, 12, 30, tzinfo=timezone.utc), 1899),
+        (None, datetime(1, 1, 1, tzinfo=timezone.utc), 1),
+    ],
+    ids=str,
+)
+def test_a_mark_for_no_time_is_not_taken_for_old(table, unit, mark, year):
+    now = {None: NOW, "s": SECOND, "ms": SECOND * 10**3, "ns": SECOND * 10**9}[unit]
+    rows = [{"id": 1, "at": now}, {"id": 2, "at": mark}, {"id": 3, "at": None}]
+    made = table({"id": "int", "at": "int?" if unit else "timestamp?"}, "id", rows)
+    for vouched in None, year + 1:
+        with pytest.raises(chunkwise.InvalidInput, match=f"no time at all.*--oldest-year {year} "):
+            made.set_retention("at", timedelta(days=90), unit=unit, oldest_year=vouched)
+    made.set_retention("at", timedelta(days=90), unit=unit, oldest_year=year)
+    wait_until(lambda: [record.id for record in made.scan()] == [1, 3])
+
+
+@pytest.mark.parametrize("value", [20260131, 820_000_000, 0])
 def test_a_rule_pauses_while_it_would_delete_what_is_not_a_time(start_cluster, value):
     cluster = start_cluster(1, snapshot_retention="4s")
     db = cluster.connect()

@@ -194,78 +194,12 @@ bool has_a_records_value(const Candidate& header) {
   return false;
 }
 
-// What no name looks like.
-bool is_data(std::string_view field) {
-  return has_digit(field) || field.find('@') != field.npos ||
-         among(fold_name(field), {"true", "false", "yes", "no"});
-}
-
 bool has_capital(std::string_view field) {
   return std::ranges::any_of(field, absl::ascii_isupper);
 }
 
 bool is_lower_case(std::string_view field) {
   return std::ranges::any_of(field, absl::ascii_islower) && !has_capital(field);
-}
-
-// pandas writes no name above the numbers of its rows.
-bool has_index_of_pandas(const Candidate& header) {
-  return is_blank(header.row->fields[0]) && !header.below.empty() &&
-         header.below[0].fields[0] == "0";
-}
-
-// Unlike "Absent" or "Pending", these name no column of numbers.
-bool says_there_is_no_value(std::string_view field) {
-  return among(fold_name(field),
-               {"unknown", "none", "null", "nil", "na", "tbd", "tba", "notavailable",
-                "notapplicable", "notknown", "notgiven", "notstated", "nodata", "undisclosed",
-                "unbekannt", "inconnu", "desconocido", "onbekend"});
-}
-
-// Whether the header's field is unlike all those below it. Repeats of the header do not count.
-bool differs_from_column(const Candidate& header, size_t place, bool (*is_such)(std::string_view)) {
-  bool any = false;
-  for (const SampledRow& row : header.below) {
-    if (place >= row.fields.size() || is_absent(row.fields[place]) ||
-        row.fields == header.row->fields || repeats_a_title(row, header.above)) {
-      continue;
-    }
-    if (is_such(row.fields[place]) == is_such(header.row->fields[place])) return false;
-    any = true;
-  }
-  return any;
-}
-
-// Where no name shows the header, it may be the first record. A record can have words for its
-// numbers, as "Ann,Absent,Excused" has, but is then like the others in what it begins with. So a
-// header must differ from the rows below in two columns, and in the first or by its lower case,
-// and have nothing that they have.
-bool may_be_a_record(const Candidate& header) {
-  if (has_a_records_value(header)) return true;
-  if (has_index_of_pandas(header)) return false;
-  const std::vector<std::string>& fields = header.row->fields;
-  const bool is_in_lower_case = std::ranges::none_of(fields, has_capital);
-  size_t differences = 0;
-  bool is_no_odd_value = false;
-  for (size_t place = 0; place < header.width; ++place) {
-    const std::string& field = fields[place];
-    if (is_blank(field)) continue;
-    const auto has_it_too = [&](const SampledRow& row) {
-      return place < row.fields.size() && row.fields[place] == field &&
-             std::ranges::any_of(row.fields, is_value);
-    };
-    if (is_absent(field) || says_there_is_no_value(field) ||
-        (is_word(field) && std::ranges::any_of(header.below, has_it_too))) {
-      return true;
-    }
-    const bool by_case = !header.column_is(place, is_value) && (is_in_lower_case || place == 0) &&
-                         is_lower_case(field) && differs_from_column(header, place, is_lower_case);
-    const bool by_kind = header.column_is(place, is_value) ||
-                         (!is_data(field) && differs_from_column(header, place, is_data));
-    differences += by_case || by_kind ? 1 : 0;
-    is_no_odd_value |= by_case || (by_kind && place == 0);
-  }
-  return !is_no_odd_value || differences < 2;
 }
 
 // A header that nothing marks as one must be the first row, or be set apart from its titles.
@@ -486,11 +420,33 @@ class HeaderFinder {
                                           line, best.below[0].line));
       }
     }
-    if (!may_be_a_record(best)) return;
-    throw LineError(line, fmt::format("this looks like a record as much as a header; say "
-                                      "--header-line {} if it is the header, or name the columns "
-                                      "with --columns if the file has none",
-                                      line));
+    // Any row of words may be a record, as "Pending,Zoe,Withheld" above "2026-01-02,Ann,5". A load
+    // with no key at all is asked for one.
+    const bool is_like_a_record = has_a_records_value(best);
+    if (!is_like_a_record && (options_.line_column.empty() ||
+                              std::ranges::any_of(filled_fields(*best.row), [&](const auto& field) {
+                                return is_spoken_of(field);
+                              }))) {
+      return;
+    }
+    const std::string doubt =
+        is_like_a_record
+            ? "this looks like a record as much as a header"
+            : fmt::format("no key shows whether \"{:.100}\" is the header or a record of words",
+                          fmt::to_string(fmt::join(best.row->fields, ", ")));
+    throw LineError(line, fmt::format("{}; say --header-line {} if it is the header, or name the "
+                                      "columns with --columns if the file has none",
+                                      doubt, line));
+  }
+
+  // By the table, an earlier file or an option.
+  bool is_spoken_of(const std::string& field) const {
+    const auto is_it = [&](std::string_view name) { return fold_name(name) == fold_name(field); };
+    const auto types_it = [&](std::string_view word) {
+      return is_it(word.substr(0, word.find('=')));
+    };
+    return names_.is_known(field) || std::ranges::any_of(options_.types, types_it) ||
+           std::ranges::any_of(options_.ignored, is_it);
   }
 
   Header describe(const Candidate& best) const {

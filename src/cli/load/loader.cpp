@@ -7,6 +7,7 @@
 #include <deque>
 #include <future>
 
+#include "base/key.h"
 #include "base/key_hashes.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
@@ -97,13 +98,13 @@ class Loader {
     decide();
     number_lines();
     if (options_.dry_run) {
+      rehearse();
       return fmt::print("would load {} records into {} ({})\n", rows_, options_.table,
                         describe(schema_.columns));
     }
     const Interruption interruption;
     const Json ack = exists_ ? send_records() : make_table();
     bar_.clear();
-    note_repeated_keys();
     if (options_.is_update) {
       return fmt::print("applied {} updates to {} at snapshot {}\n", sent_, options_.table,
                         to_text(ack["snapshot"]));
@@ -365,10 +366,30 @@ class Loader {
       }
     }
     count(sorted_key_hashes(schema_, records.records()));
+    check_keys();
     check_unchanged();
     Interruption::check();
     return client_->write(path_of(table_, options_.is_update ? "update" : "write"),
                           pack(schema_, records.records()), kPackedType);
+  }
+
+  // A field that a record leaves out takes no text, but it does take room in a page.
+  BlockSize page_size() const {
+    return {std::clamp<size_t>(bytes_ / (2 * kMostThreads), kSmallBlockBytes, kLargestPageBytes),
+            std::min(kMostWriteRecords, kMostWriteFields / schema_.columns.size())};
+  }
+
+  // Stops where the load would, and sends nothing.
+  void rehearse() {
+    map_blocks(
+        files_, page_size(),
+        [&](size_t file, const TextBlock& block, uint64_t /*number*/) {
+          RecordBuilder page = make_builder();
+          files_[file].rows.read(block, adder(file, page));
+          return sorted_key_hashes(schema_, page.records());
+        },
+        [&](SurveyedFile&, const std::vector<uint64_t>& hashes) { count(hashes); });
+    check_keys();
   }
 
   Json bulk_load() {
@@ -379,11 +400,7 @@ class Loader {
       capture([&] { client_->post(load_path("abandon"), Json::object()); });
     };
     uint64_t pages = 0;
-    const size_t page_bytes =
-        std::clamp<size_t>(bytes_ / (2 * kMostThreads), kSmallBlockBytes, kLargestPageBytes);
-    // A field that a record leaves out takes no text, but it does take room in a page.
-    const size_t page_rows = std::min(kMostWriteRecords, kMostWriteFields / schema_.columns.size());
-    map_blocks(files_, {page_bytes, page_rows}, std::bind_front(&Loader::stage, this),
+    map_blocks(files_, page_size(), std::bind_front(&Loader::stage, this),
                [&](SurveyedFile&, const std::vector<uint64_t>& hashes) {
                  Interruption::check();
                  ++pages;
@@ -391,6 +408,7 @@ class Loader {
                  bar_.show(fmt::format("loading: {} records", sent_),
                            static_cast<double>(sent_) / static_cast<double>(rows_));
                });
+    check_keys();
     check_unchanged();
     std::string parameters = fmt::format("&pages={}", pages);
     if (lines_are_in_key()) parameters += fmt::format("&first_after={}", numbered_at_);
@@ -442,11 +460,61 @@ class Loader {
     repeats_.add(hashes);
   }
 
-  void note_repeated_keys() {
-    if (const uint64_t repeats = repeats_.count()) {
-      note(fmt::format("{} of {} records have the key ({}) of an earlier one, and replace it",
-                       repeats, sent_, fmt::join(key_, ", ")));
+  // A key that is chosen with the load may be the wrong one. That of a table has been declared.
+  void check_keys() {
+    const Repeats repeats = repeats_.find();
+    if (repeats.count == 0) return;
+    bar_.clear();
+    const std::string found = fmt::format("{} of {} records have the key ({}) of an earlier one",
+                                          repeats.count, sent_, fmt::join(key_, ", "));
+    if (options_.repeats == "last" || (options_.repeats.empty() && exists_)) {
+      return note(found + ", and replace it");
     }
+    const std::string_view other_key =
+        exists_ ? ""
+                : "give a --key that tells them apart, number them with --line-column NAME in "
+                  "its place, or ";
+    std::map<Key, std::pair<const SurveyedFile*, uint64_t>> first_places;
+    map_blocks(
+        files_, page_size(),
+        [&](size_t file, const TextBlock& block, uint64_t /*number*/) {
+          return keys_among(repeats, file, block);
+        },
+        [&](const SurveyedFile& file, const std::vector<KeyOnLine>& keys) {
+          Interruption::check();
+          for (const auto& [key, line] : keys) {
+            const auto [first, is_new] = first_places.try_emplace(key, &file, line);
+            if (is_new) continue;
+            const auto [its_file, its_line] = first->second;
+            const std::string other_file =
+                its_file == &file ? "" : " of " + options_.files[its_file - &files_[0]].string();
+            throw file.rows.blame(LineError(
+                line, fmt::format("this record has the key {} of that on line {}{}, and would "
+                                  "replace it. {}, so nothing is loaded; {}say --repeats last to "
+                                  "keep the last of each",
+                                  describe(schema_, key), its_line, other_file, found, other_key)));
+          }
+        });
+  }
+
+  using KeyOnLine = std::pair<Key, uint64_t>;
+
+  std::vector<KeyOnLine> keys_among(const Repeats& repeats, size_t file,
+                                    const TextBlock& block) const {
+    RecordBuilder page = make_builder();
+    std::vector<uint64_t> lines;
+    files_[file].rows.read(block, [&, add = adder(file, page)](std::span<Cell> row, uint64_t line) {
+      add(row, line);
+      lines.push_back(line);
+    });
+    const std::vector<uint64_t> hashes = key_hashes(schema_, page.records());
+    const ColumnBatch rows = page.records().view(schema_);
+    std::vector<KeyOnLine> keys;
+    for (size_t row = 0; row < rows.size; ++row) {
+      if (!repeats.hashes.contains(hashes[row])) continue;
+      append_key(keys.emplace_back(Key{}, lines[row]).first.bytes, schema_, rows, row);
+    }
+    return keys;
   }
 
   std::string load_path(std::string_view action, std::string_view parameters = "") const {

@@ -1,6 +1,5 @@
 #include "cli/load/repeats.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -11,6 +10,8 @@ namespace {
 
 constexpr size_t kMostWaiting = 1 << 20;
 constexpr size_t kHashesInSlice = 1 << 18;
+// Chance gives that many in a load of over 10^12 records.
+constexpr size_t kMostRepeatedHashes = 1 << 16;
 
 }  // namespace
 
@@ -35,7 +36,7 @@ void RepeatCounter::spill() {
 }
 
 // Equal hashes fall in the same slice of the numbers, and each page is read once from end to end.
-uint64_t RepeatCounter::count() const {
+Repeats RepeatCounter::find() const {
   std::optional<posix::Mapping> mapping;
   if (file_) mapping.emplace(file_, path_);
   const auto* next = mapping ? reinterpret_cast<const uint64_t*>(mapping->bytes().data()) : nullptr;
@@ -46,8 +47,8 @@ uint64_t RepeatCounter::count() const {
     next += size;
   }
 
-  uint64_t repeats = std::reduce(page_sizes_.begin(), page_sizes_.end());
-  const uint64_t slices = repeats / kHashesInSlice + 1;
+  Repeats repeats;
+  const uint64_t slices = std::reduce(page_sizes_.begin(), page_sizes_.end()) / kHashesInSlice + 1;
   absl::flat_hash_set<uint64_t> distinct;
   for (uint64_t slice = 1; slice <= slices; ++slice) {
     const uint64_t last = slice == slices ? UINT64_MAX : UINT64_MAX / slices * slice;
@@ -55,10 +56,11 @@ uint64_t RepeatCounter::count() const {
     distinct.reserve(kHashesInSlice);
     for (std::span<const uint64_t>& page : pages) {
       for (; !page.empty() && page.front() <= last; page = page.subspan(1)) {
-        distinct.insert(page.front());
+        if (distinct.insert(page.front()).second) continue;
+        ++repeats.count;
+        if (repeats.hashes.size() < kMostRepeatedHashes) repeats.hashes.insert(page.front());
       }
     }
-    repeats -= distinct.size();
   }
   return repeats;
 }

@@ -2,6 +2,8 @@
 // temporary file, so memory does not grow with the load. Not thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <span>
 #include <vector>
 
@@ -9,11 +11,17 @@
 
 namespace chunkwise {
 
+struct Repeats {
+  uint64_t count = 0;
+  // Some that came more than once. Two keys can have one by chance, so they prove nothing.
+  absl::flat_hash_set<uint64_t> hashes;
+};
+
 class RepeatCounter {
  public:
   // One page's hashes, in ascending order. Throws kDiskFailure.
   void add(std::span<const uint64_t> hashes);
-  uint64_t count() const;
+  Repeats find() const;
 
  private:
   void spill();

@@ -22,6 +22,8 @@ constexpr uint64_t kLeastNamesakes = 4;
 constexpr size_t kMostStarts = 64;
 constexpr uint64_t kTermsBeyondChance = 6;
 constexpr uint64_t kLeastTermsOfSummary = 3;
+constexpr size_t kMostRowsOfSummary = 4;
+constexpr size_t kLongestRun = 1000;
 constexpr int kDigitsBeyondChance = 3;
 constexpr size_t kHeadingsTried = 3;  // Among many, some would add up by chance.
 constexpr size_t kMostLinesNamed = 30;
@@ -67,6 +69,10 @@ Label label_in(std::string_view field) {
 
 bool is_number(std::string_view field) {
   return number_in(field, 0) || number_in(field, 1);
+}
+
+bool is_long(std::string_view number) {
+  return std::ranges::count_if(number, is_digit) >= kDigitsBeyondChance;
 }
 
 size_t first_filled(Fields fields) {
@@ -227,7 +233,8 @@ void TotalsFinder::finish() {
   if (unsure == suspects_.end()) {
     if (!remarks_.empty()) doubt = ", and the rows below it like remarks";
     if (remarks_.empty() && named_.empty()) advice = "say --totals skip";
-  } else if (row.match != Match::kNone || row.repeats_group) {
+  } else if (row.match != Match::kNone || row.repeats_group ||
+             (row.sums_a_run && !row.is_in_summary)) {
     doubt = ", but may be a record that happens to hold their sum";
   } else if (row.is_in_summary) {
     doubt = ", and the rows around it like a summary, as of an average";
@@ -251,8 +258,8 @@ void TotalsFinder::add_up(Fields fields) {
       sums_[place].at(mark).value += number;
       ++sums_[place].at(mark).terms;
       auto& last = habits_[place].last_terms.at(mark);
-      std::shift_right(last.begin(), last.end(), 1);
-      last[0] = number;
+      last.push_front(number);
+      if (last.size() > kLongestRun) last.pop_back();
     }
   }
 }
@@ -289,7 +296,11 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   const bool is_totals = adds_up || is_surely_totals(suspect);
   if (!is_totals && suspect.label_place && !suspect.has_own_text)
     check_small_group(row.fields, suspect);
-  if (is_totals || suspect.repeats_group) latest_start_ = row.line;
+  if (is_totals || suspect.repeats_group) {
+    latest_start_ = row.line;
+  } else {
+    suspect.sums_a_run = sums_a_run(row.fields, suspect);
+  }
   has_namesake_ |= !is_totals && suspect.is_alone;
   // Later records can make it look more like them, but not less.
   const bool is_suspect =
@@ -297,7 +308,11 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   if (!is_totals && !suspect.label_place) learn(row.fields);
   if (suspect.label_place && (tallies_.size() < kMostLabels || tallies_.contains(suspect.label))) {
     Tally& tally = tallies_[suspect.label];
-    ++(is_totals || suspect.repeats_group ? tally.hits : tally.misses);
+    const bool is_long_sum =
+        suspect.sums_a_run && std::ranges::any_of(suspect.numbers, [&](size_t place) {
+          return is_long(row.fields[place]);
+        });
+    ++(is_totals || suspect.repeats_group || is_long_sum ? tally.hits : tally.misses);
   }
   const bool is_like_one =
       (suspect.has_own_text || suspect.has_own_number) && !is_misplaced(suspect);
@@ -317,11 +332,8 @@ void TotalsFinder::check_group_after_miss(Fields fields, Suspect& row) {
       row.line == first_.line) {
     return;
   }
-  const auto is_long = [&](size_t place) {
-    return std::ranges::count_if(fields[place], is_digit) >= kDigitsBeyondChance;
-  };
   Suspect tried = row;
-  std::erase_if(tried.numbers, std::not_fn(is_long));
+  std::erase_if(tried.numbers, [&](size_t place) { return !is_long(fields[place]); });
   compare(fields, missed_start_, tried);
   if (tried.match != Match::kExact || tried.terms < 2) return;
   compare(fields, missed_start_, row);
@@ -353,14 +365,44 @@ void TotalsFinder::check_small_group(Fields fields, Suspect& row) {
   }
 }
 
+// A group may begin below a row that has no word for a total, such as "Gross Profit". Small numbers
+// match some run by chance, so then all the row's must, and it may have nothing else of its own.
+bool TotalsFinder::sums_a_run(Fields fields, const Suspect& row) const {
+  if (!row.label_place || row.line == first_.line) return false;
+  std::vector<size_t> amounts = row.numbers;
+  std::erase_if(amounts, [&](size_t place) { return in_key_[place]; });
+  const auto matches = [&](size_t place) { return is_run_above(fields[place], place, 2); };
+  const auto is_long_match = [&](size_t place) { return is_long(fields[place]) && matches(place); };
+  const auto is_long_repeat = [&](size_t place) {
+    return is_long(fields[place]) && is_run_above(fields[place], place, 1);
+  };
+  if (std::ranges::any_of(amounts, is_long_match)) return true;
+  return !row.has_own_text && !amounts.empty() &&
+         (std::ranges::all_of(amounts, matches) || std::ranges::all_of(amounts, is_long_repeat));
+}
+
+bool TotalsFinder::is_run_above(std::string_view field, size_t place, size_t least_terms) const {
+  for (const size_t mark : {0U, 1U}) {
+    const double number = number_in(field, mark).value_or(0);
+    double sum = 0;
+    size_t terms = 0;
+    for (const double term : habits_[place].last_terms.at(mark)) {
+      sum += term;
+      if (++terms >= least_terms && number != 0 && is_near(number, sum, kFloatShare)) return true;
+    }
+  }
+  return false;
+}
+
 bool TotalsFinder::is_in_summary(Fields fields, const Suspect& row) const {
   if (!row.is_alone || row.has_own_text || has_namesake_ || row.line == first_.line) return false;
   for (const size_t place : row.numbers) {
-    if (std::ranges::count_if(fields[place], is_digit) < kDigitsBeyondChance) continue;
+    if (!is_long(fields[place])) continue;
     for (const size_t mark : {0U, 1U}) {
       const double number = number_in(fields[place], mark).value_or(0);
       Sum sum = sums_[place].at(mark);
-      for (const double term : habits_[place].last_terms.at(mark)) {
+      for (const double term :
+           habits_[place].last_terms.at(mark) | std::views::take(kMostRowsOfSummary)) {
         if (sum.terms <= kLeastTermsOfSummary) break;
         sum = {sum.value - term, sum.terms - 1};
         if (number != 0 && is_near(number, sum.value, kFloatShare)) return true;
@@ -521,7 +563,8 @@ bool TotalsFinder::is_surely_totals(const Suspect& row) const {
 
 bool TotalsFinder::is_in_doubt(const Suspect& row) const {
   if (row.match != Match::kNone || row.is_half || (heads_groups_ && row.label_place)) return true;
-  if (row.ends_group || row.is_in_summary || (row.repeats_group && adding_up_ + repeating_ > 1))
+  if (row.ends_group || row.is_in_summary || row.sums_a_run ||
+      (row.repeats_group && adding_up_ + repeating_ > 1))
     return true;
   const bool is_bare = row.is_alone && !row.has_text;
   if (row.leads && row.is_last && (skip_ || is_bare)) return true;

@@ -50,7 +50,7 @@ class TotalsFinder {
     bool has_values = false;
     bool lacks_digits = false;  // Some field does.
     size_t last_hash = 0;
-    std::array<std::array<double, 4>, 2> last_terms{};  // By decimal mark, the latest first.
+    std::array<std::deque<double>, 2> last_terms;  // By decimal mark, the latest first.
   };
 
   enum class Match : uint8_t { kNone, kRounded, kExact };
@@ -78,6 +78,7 @@ class TotalsFinder {
     bool repeats_group = false;     // Of one row, or whose sum is zero. Alone that shows nothing.
     bool is_in_summary = false;  // It is the sum of all but the last few rows, such as "Average".
     bool ends_group = false;     // It is no sum, but the next such row is that of those between.
+    bool sums_a_run = false;     // Of the rows just above, from one that ends no group.
   };
 
   // How often the rows with one label add up.
@@ -92,6 +93,8 @@ class TotalsFinder {
   bool settle(const CsvRow& row, bool is_last);
   void check_group_after_miss(Fields fields, Suspect& row);
   void check_small_group(Fields fields, Suspect& row);
+  bool sums_a_run(Fields fields, const Suspect& row) const;
+  bool is_run_above(std::string_view field, size_t place, size_t least_terms) const;
   bool is_in_summary(Fields fields, const Suspect& row) const;
   Suspect describe(const CsvRow& row, bool is_last) const;
   void compare(Fields fields, const Sums& start, Suspect& row) const;

@@ -115,8 +115,8 @@ Task<HttpResponse> set_retention(ApiCall& call) {
     throw Error(ErrorCode::kInvalidInput, "give 'keep_seconds', from 1 to {}", kMaxKeepSeconds);
   }
   const uint64_t year = body.count("oldest_year", 0);
-  if (year != 0 && (year < 1970 || year > 2100)) {
-    throw Error(ErrorCode::kInvalidInput, "'oldest_year' must be from 1970 to 2100");
+  if (year > 2100) {
+    throw Error(ErrorCode::kInvalidInput, "'oldest_year' must be from 1 to 2100");
   }
   co_return co_await alter(call, [&](const TableInfo& table) -> Task<Command> {
     const ColumnIndex column = table.schema.index_of(body.text("column"));
@@ -124,8 +124,9 @@ Task<HttpResponse> set_retention(ApiCall& call) {
                              units_per_second(table.schema.columns[column], body.text("unit", "")),
                              static_cast<uint32_t>(year)};
     const int64_t now = co_await time_for_a_rule(call, body.count("client_time", UINT64_MAX));
-    if (table.schema.columns[column].type == ColumnType::kInt) {
-      check_rule_can_delete(rule);
+    const ColumnType type = table.schema.columns[column].type;
+    if (type == ColumnType::kInt) check_rule_can_delete(rule);
+    if (type == ColumnType::kInt || type == ColumnType::kTimestamp) {
       const ReadPoint point = co_await call.open_table();
       if (point.table.id != table.id) throw table_dropped_error();
       co_await check_no_time_is_too_early(call.context.jobs, point, rule, now);
