@@ -211,7 +211,7 @@ class Job {
         entries && entries->held && (request_.save_as || can_stream(*entries, format));
     if (!stays_held) {
       if (entries && entries->held && is_any_set(value)) {
-        if (restarts_.wish_for_pages) restarts_.wish_for_pages();
+        if (restarts_.wish_for_pages) restarts_.wish_for_pages(true);
         StandIn::of(value)->fill("its order in the job's result", kSortInstead);
       }
       value = real_object(value, "the job's result");

@@ -26,8 +26,8 @@ struct StartElsewhere {
 struct Restarts {
   Bytes lessons;                         // Of the process before, if there was one.
   std::function<bool()> has_left_trace;  // Without it, every run is in this process.
-  // Says that a start with a page file would help, if the job runs out of memory from now on.
-  std::function<void()> wish_for_pages;
+  // As in pass/consumer.h.
+  std::function<void(bool)> wish_for_pages;
 };
 
 // start_python() must have been called. Every failure, the link's included, is in the outcome.

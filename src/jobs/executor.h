@@ -61,8 +61,8 @@ class JobLink {
   virtual void drop_runs();
   virtual JobMemory memory() = 0;
   virtual JobNeeds needs() const { return {}; }
-  // The driver must fit something whole, so page files may help if it runs out.
-  virtual void note_uncut_state() {}
+  // The job begins or ceases to need something whole. Page files may help if it runs out meanwhile.
+  virtual void note_uncut_state(bool /*begins*/) {}
   virtual void note_loop(const LoopPlace& /*loop*/) {}  // The calls that follow are for it.
   // Told now and then how much processor time the driver has used since the last call. Says
   // whether it should be paused until the next.

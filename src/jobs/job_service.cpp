@@ -434,7 +434,8 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   auto outcome = co_await attempt(until(point.deadline, std::move(work)));
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
-    reader.note_driver_time(report.outcome.driver_nanoseconds);
+    report.outcome.driver_nanoseconds =
+        reader.close_driver_account(report.outcome.driver_nanoseconds);
   } else {
     report.sampled_costs = reader.costs_so_far();
     report.last_loop = reader.last_loop();

@@ -102,10 +102,10 @@ Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, 
 }
 
 bool Reader::be_thriftier(std::string shortage) {
-  if (thrift_ == Thrift::kPages || (thrift_ == Thrift::kHoldsAll && !has_uncut_state_))
+  if (thrift_ == Thrift::kPages || (thrift_ == Thrift::kHoldsAll && uncut_states_ <= 0))
     return false;
   thrift_ = thrift_ == Thrift::kNone ? Thrift::kHoldsAll : Thrift::kPages;
-  has_uncut_state_ = false;
+  uncut_states_ = 0;
   shortage_ = std::move(shortage);
   return true;
 }
@@ -120,10 +120,11 @@ bool Reader::should_pause(Duration computed) {
   return is_paused_ = is_busy && claim_->is_held();
 }
 
-void Reader::note_driver_time(uint64_t nanoseconds) {
-  // It is the word of a sandboxed process.
+uint64_t Reader::close_driver_account(uint64_t nanoseconds) {
+  // It is the word of a sandboxed process, so it can only add to what the node has seen.
   const auto most = static_cast<uint64_t>((context_.env.now() - point_.started).count());
   count_driver_time(std::max(Duration(std::min(nanoseconds, most)) - driver_time_, Duration()));
+  return static_cast<uint64_t>(driver_time_.count());
 }
 
 void Reader::count_driver_time(Duration more) {
@@ -450,7 +451,7 @@ Task<Answer> Reader::gather_once(const Order& order, Route route) {
     first.add(jobs::gather(context_, order, std::move(route)));
     first.add(watch_owners(source.table->table));
     Result<Answer> answer = (co_await first.next()).result;
-    has_uncut_state_ |= !answer.ok() && answer.error().code() == ErrorCode::kOutOfMemory;
+    if (!answer.ok() && answer.error().code() == ErrorCode::kOutOfMemory) ++uncut_states_;
     co_return answer.take();
   }
   reading_table_ = order.round->table;

@@ -62,11 +62,12 @@ class Reader final : public JobLink {
     space_->drop_runs();
   }
   JobNeeds needs() const override { return point_.needs; }
-  void note_uncut_state() override { has_uncut_state_ = true; }
+  void note_uncut_state(bool begins) override { uncut_states_ += begins ? 1 : -1; }
   void note_loop(const LoopPlace& loop) override;
   bool should_pause(Duration computed) override;
-  // At its end, with what should_pause was not told of.
-  void note_driver_time(uint64_t nanoseconds);
+  // Adds what should_pause was not told of. Returns what the job's user was charged for this start
+  // of the driver, which is the figure for its receipt too.
+  uint64_t close_driver_account(uint64_t nanoseconds);
 
   uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
@@ -81,6 +82,7 @@ class Reader final : public JobLink {
 
   // Counts the job's driver among those that want this node's cores, until the next attempt.
   void claim_cores() {
+    driver_time_ = {};
     claim_.emplace(context_.job_order, JobOrder::Part::kDriver, space_->id(), user_,
                    JobOrder::Start{point_.started, point_.started});
   }
@@ -156,7 +158,7 @@ class Reader final : public JobLink {
   std::optional<Time> answered_;
   bool is_paused_ = false;
   Thrift thrift_ = Thrift::kNone;
-  bool has_uncut_state_ = false;  // A piece of a scratch table, or a set, must fit one process.
+  int64_t uncut_states_ = 0;  // A piece of a scratch table, or a set, must fit one process.
   TableId reading_table_;
   KeySet reading_;
   std::optional<Obstacle> obstacle_;

@@ -148,7 +148,7 @@ ReadRows rows_of(TableLink& table) {
 }
 
 RoundResult Consumer::run_round(const RoundRequest& request) {
-  if (wish_for_pages) wish_for_pages();
+  if (wish_for_pages) wish_for_pages(true);
   const Scoped leaving(on_new_character, OnNewCharacter::kRaise);
   const Program program = load_program(request.code.program);
   const auto arguments = decode<RoundArguments>(request.code.arguments);

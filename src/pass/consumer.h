@@ -10,7 +10,8 @@
 namespace chunkwise {
 
 // Says that a start with a page file would help, if the job runs out of memory from now on.
-inline std::function<void()> wish_for_pages;
+// False takes one such wish back.
+inline std::function<void(bool)> wish_for_pages;
 
 // All the columns of the rows from a key on, as far as the page goes. It may have earlier rows too.
 using ReadRows = std::function<Page(const Key&)>;

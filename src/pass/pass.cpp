@@ -200,7 +200,8 @@ PassFailed current_failure(bool may_regroup) {
     // Pieces may run records that CPython never would, so their failure proves nothing.
     if (!is_over_a_limit(error.code())) throw;
     // Which round of a regrouping runs out first is a matter of chance, so any of them earns these.
-    if (error.code() == ErrorCode::kOutOfMemory && may_regroup && wish_for_pages) wish_for_pages();
+    if (error.code() == ErrorCode::kOutOfMemory && may_regroup && wish_for_pages)
+      wish_for_pages(true);
     return {.reason = error.what()};
   } catch (const StopRequested&) {
     return {.reason = "whether it leaves the loop depends on merged state"};
@@ -237,12 +238,16 @@ PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& k
   Pass pass(best, table, variables, context);
   PassOutcome outcome;
   std::optional<PassFailed> failure;
+  // Said beforehand, since a driver that is found too large in a pass ends on the spot.
+  const bool earns_pages = context.may_regroup && !(best.logs.empty() && best.prefetches.empty());
+  if (earns_pages && wish_for_pages) wish_for_pages(true);
   try {
     outcome = pass.run(strategy, keys);
   } catch (...) {
-    failure = current_failure(context.has_regrouped || (context.may_regroup && !best.logs.empty()));
+    failure = current_failure(earns_pages || context.has_regrouped);
     failure->spoiled = pass.spoiled();
   }
+  if (earns_pages && wish_for_pages) wish_for_pages(false);
   if (context.has_regrouped) scratch->drop_runs();
   for (const Prefetch& prefetch : best.prefetches) {
     holding.variables.erase(prefetch.variable);

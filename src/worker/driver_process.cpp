@@ -111,7 +111,10 @@ void serve_one_job(Pipe& node, StartJob start, size_t untouched) {
   const auto send = [&](const ResultPart& part) { link.send(part); };
   const Restarts restarts{std::move(start.lessons),
                           [&] { return has_packages() || digest_shared_state() != untouched; },
-                          [&] { node.send_now(encode(FromDriver(UncutState{}))); }};
+                          [&](bool begins) {
+                            if (start.may_earn_pages)
+                              node.send_now(encode(FromDriver(UncutState{begins})));
+                          }};
   const Bytes outcome = [&, began = processor_nanoseconds()] {
     JobOutcome ended = run_job(start.request, link, send, restarts);
     // A package that opens a file from C meets only the sandbox, and raises an error of its own.

@@ -75,9 +75,10 @@ struct StartJob {
   bool stays = true;   // Afterwards it says whether it can take its user's next job as it is.
   Bytes support_code;  // What CompileSupport has given for the request's, if anything.
   bool has_attachment = false;  // Then it comes with a descriptor of the request's.
+  bool may_earn_pages = false;  // Otherwise the node has no use for UncutState.
 
   CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded,
-            stays, support_code, has_attachment)
+            stays, support_code, has_attachment, may_earn_pages)
 };
 
 // Its answer is the bare bytes of compile_support (driver/support.h).
@@ -102,10 +103,11 @@ struct Compile {
   CW_FIELDS(program)
 };
 
-// The driver is about to build something that cannot be cut.
+// The job is about to build something that cannot be cut, or is done with it.
 struct UncutState {
-  template <class Archive>
-  void serialize(Archive& /*archive*/) {}
+  bool begins = true;
+
+  CW_FIELDS(begins)
 };
 
 using FromDriver = std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart,

@@ -60,9 +60,20 @@ CriticalPath path_to(const ToDriver& reply) {
                                                                                              : 0U};
 }
 
+// Pauses a driver that computes while its job should wait for older ones.
+Task<> pace(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& seat, JobLink& link) {
+  for (Duration before = driver.processor_time(); true;) {
+    co_await env.sleep(kPacingInterval);
+    const Duration now = std::max(before, driver.processor_time());
+    driver.set_paused(link.should_pause(now - std::exchange(before, now)) &&
+                      seat.verdict() == MemoryWatch::Verdict::kNone);
+  }
+}
+
 using Ending = std::variant<JobOutcome, StartElsewhere>;
 
-Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link, SupportCache& support) {
+Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& seat, StartJob start,
+                   JobLink& link, SupportCache& support) {
   if (driver.is_shared()) co_await driver.reach_checkpoint();
   // Each version of Python has its own bytecode.
   if (!driver.interpreter().environment) {
@@ -72,6 +83,10 @@ Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link, Suppor
   if (const ImagePtr image = link.needs().attachment)
     attachment.push_back(image->open_descriptor());
   start.has_attachment = !attachment.empty();
+  start.may_earn_pages = link.memory().thrift == Thrift::kHoldsAll;
+  // Only from here, as the start of a cold process is not the job's work.
+  TaskGroup pacing;
+  pacing.spawn(pace(env, driver, seat, link));
   co_await driver.send(co_await encode_aside(ToIdleDriver(std::move(start))),
                        std::move(attachment));
   CriticalPath path;
@@ -101,8 +116,8 @@ Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link, Suppor
     } else if (const auto* drop = std::get_if<Drop>(&message)) {
       drop->table ? link.drop(*drop->table) : link.drop_runs();
       continue;
-    } else if (std::holds_alternative<UncutState>(message)) {
-      link.note_uncut_state();
+    } else if (const auto* uncut = std::get_if<UncutState>(&message)) {
+      link.note_uncut_state(uncut->begins);
       continue;
     } else if (const auto* loop = std::get_if<LoopPlace>(&message)) {
       link.note_loop(*loop);
@@ -115,16 +130,6 @@ Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link, Suppor
     }
     path.add_after(path_to(reply));
     co_await driver.send(co_await encode_aside(std::exchange(reply, {})));
-  }
-}
-
-// Pauses a driver that computes while its job should wait for older ones.
-Task<> pace(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& seat, JobLink& link) {
-  for (Duration before = driver.processor_time(); true;) {
-    co_await env.sleep(kPacingInterval);
-    const Duration now = std::max(before, driver.processor_time());
-    driver.set_paused(link.should_pause(now - std::exchange(before, now)) &&
-                      seat.verdict() == MemoryWatch::Verdict::kNone);
   }
 }
 
@@ -267,14 +272,11 @@ class ProcessExecutor final : public Executor {
     const uint64_t hold_above = std::min(
         settings_.hold_above,
         thrift != Thrift::kNone ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
-    TaskGroup pacing;
-    pacing.spawn(pace(env_, *driver, seat, link));
     Result<Ending> outcome = co_await attempt(
-        serve(*driver,
+        serve(env_, *driver, seat,
               {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size(),
                driver->page_bytes(), std::move(lessons), settings_.guard_jobs, stays},
               link, support_));
-    pacing.cancel();
     driver->set_paused(false);
     const bool is_gone = !outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable;
     const MemoryWatch::Verdict verdict = seat.verdict();

@@ -4,6 +4,7 @@ import contextlib
 import glob
 import os
 import re
+import signal
 import subprocess
 from collections import namedtuple
 
@@ -104,3 +105,37 @@ def test_a_job_that_its_disk_gave_no_page_file_is_told_so(without_page_files):
         chunkwise.LimitExceeded, match=r"job_memory_bytes.*page file only 0 of 1024"
     ):
         table.run(longest_middle_note)
+
+
+def test_a_driver_that_is_found_too_large_during_a_pass_earns_page_files(start_cluster):
+    cluster = start_cluster(1, workers=1, job_memory_bytes="64M")
+    table = cluster.connect().create_table("numbers", {"id": "int"}, "id")
+    table.load({"id": i} for i in range(10))
+    assert table.run(longest_middle_note) == 2000
+    [zygote] = children(cluster.nodes[0]["pid"])
+
+    def wait_for(text):
+        wait_until(lambda: job.progress.get("text") == text, what=text)
+
+    def condemn_driver():
+        """As the node does, if a sample of the job's memory picks the driver."""
+        for driver in cluster.processes(0, "cw-driver"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(driver, signal.SIGUSR1)
+
+    cluster.stall(0)
+    job = table.submit(longest_middle_note)
+    wait_for("round 1: 0 records")
+    os.kill(zygote, signal.SIGSTOP)  # It reports the driver's end, so the second start waits.
+    try:
+        condemn_driver()
+        cluster.release(0)
+        wait_for("round 1: 10 records")
+        cluster.stall(0)
+    finally:
+        os.kill(zygote, signal.SIGCONT)
+    wait_for("round 2: 0 records")
+    condemn_driver()
+    cluster.release(0)
+    assert job.result() == 2000
+    assert probe(cluster, "worker.paged") > 0

@@ -41,7 +41,7 @@ class ReplayingLink final : public JobLink {
   exchange::Space& space() override { return reader_.space(); }
   JobMemory memory() override;
   JobNeeds needs() const override { return reader_.needs(); }
-  void note_uncut_state() override { reader_.note_uncut_state(); }
+  void note_uncut_state(bool begins) override { reader_.note_uncut_state(begins); }
   void note_loop(const LoopPlace& loop) override;
   bool should_pause(Duration computed) override {
     return is_live_ && reader_.should_pause(computed);
