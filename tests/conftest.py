@@ -2,6 +2,7 @@ import os
 import sys
 
 import pytest
+from own_network import enter_own_network, may_have_own_network
 from xdist.scheduler import LoadScheduling
 
 
@@ -11,6 +12,9 @@ def pytest_configure():
     # Set order is part of an answer, so the reference must hash strings as the cluster does.
     if sys.flags.hash_randomization:
         pytest.exit("run the tests with PYTHONHASHSEED=0, as ./dev test does", returncode=2)
+    # Other users share the machine's ports, which `chunkwise up` and `free_ports` keep apart.
+    if may_have_own_network():
+        enter_own_network()
 
 
 class InTurns(LoadScheduling):

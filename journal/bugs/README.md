@@ -529,6 +529,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-884: Overlapping views that lie far apart bring the room between them (partly open)](promise-884-views-that-lie-far-apart.md)
 - [hang-917: Each sweep by short slices fetched every window again](hang-917-each-sweep-by-slices-fetched-all-again.md)
 - [hang-918: Searches in a second table of thousands of records take a pass each](hang-918-searches-in-a-second-table-take-a-pass-each.md)
+- [hang-1201: A job got no page files if a sample of its memory picked the driver](hang-1201-a-sample-chose-who-got-page-files.md)
 
 ## A message named the wrong cause
 
@@ -601,6 +602,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - test-7: [Stalls that were the kernel's work for other processes](test-7-a-stall-that-was-the-kernel-s.md)
 - [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
 - [test-893: Two tests took a job to end within a second](test-893-a-slow-job-has-two-events.md)
+- [promise-1200: The page and the receipt gave a job different processor times](promise-1200-two-accounts-of-a-drivers-time.md)
+- [promise-1202: `up` could take the port of another cluster's stopped node](promise-1202-up-took-a-stopped-nodes-port.md)
 
 ## One clock decided
 

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <sys/wait.h>
 
+#include <set>
 #include <thread>
 
 #include "base/protocol.h"
@@ -56,10 +57,24 @@ void merge_settings(std::vector<std::string>& saved, const std::vector<std::stri
   }
 }
 
-std::pair<Address, Descriptor> listen_on_free_port() {
+// Those of this user's clusters. A stopped node needs its own again, and its clients still try it.
+std::set<Address> addresses_in_use() {
+  std::set<Address> addresses;
+  for (const auto& entry : fs::directory_iterator(RealMarks::root())) {
+    auto file = capture([&] { return ClusterFile::read(entry.path() / "cluster"); });
+    if (!file || !*file) continue;
+    for (const LocalNode& node : (*file)->nodes) {
+      addresses.insert(node.address);
+    }
+  }
+  return addresses;
+}
+
+std::pair<Address, Descriptor> listen_on_free_port(const std::set<Address>& in_use) {
   for (int attempts_left = 1000;; --attempts_left) {
     const Address address =
         fmt::format("127.0.0.1:{}", kFirstPort + secure_random_number() % kPorts);
+    if (in_use.contains(address) && attempts_left > 0) continue;
     Result<Descriptor> socket = capture([&] { return listen_on(address); });
     if (socket || attempts_left == 0) return {address, socket.take()};
   }
@@ -145,8 +160,9 @@ class Launch {
       if (liveness_of(file_.nodes[i]) != Liveness::kRunning)
         sockets[i] = listen_again(file_.nodes[i].address);
     }
+    const auto in_use = file_.nodes.size() < count ? addresses_in_use() : std::set<Address>();
     while (file_.nodes.size() < count) {
-      auto [address, socket] = listen_on_free_port();
+      auto [address, socket] = listen_on_free_port(in_use);
       if (std::ranges::count(file_.nodes, address, &LocalNode::address) > 0) continue;
       sockets[file_.nodes.size()] = std::move(socket);
       file_.add_node(address);

@@ -6,7 +6,6 @@ import functools
 import http.client
 import json
 import os
-import random
 import re
 import shutil
 import signal
@@ -20,6 +19,7 @@ import chunkwise
 from chunkwise.command import find_program
 
 LOG_LINES_SHOWN = 30
+_port_claims = []
 
 
 def wait_until(condition, seconds=60, what="the condition"):
@@ -31,19 +31,27 @@ def wait_until(condition, seconds=60, what="the condition"):
     return value
 
 
-def is_free(port):
+def _reserve(port):
+    """Until this process ends, no other test gets the port, whether or not anything listens."""
+    claim = socket.socket(socket.AF_UNIX)
     try:
+        claim.bind(f"\0chunkwise-test-port-{port}")
         socket.create_server(("127.0.0.1", port)).close()
     except OSError:
+        claim.close()
         return False
+    _port_claims.append(claim)
     return True
 
 
 def free_ports(count):
-    """Below those that Linux gives to outgoing connections, so a stopped node's stays free."""
-    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])  # Each has ports of its own.
-    ports = random.SystemRandom().sample(range(2_000 + worker, 10_000, 16), 100)
-    return [port for port in ports if is_free(port)][:count]
+    """Consecutive ones, below those of `chunkwise up` and of outgoing connections."""
+    ports = []
+    for port in range(2_000, 7_000):
+        ports = [*ports, port] if _reserve(port) else []
+        if len(ports) == count:
+            return ports
+    raise OSError(f"there are no {count} free ports in a row")
 
 
 def children(pid):

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import socket
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +12,7 @@ from pathlib import Path
 
 import chunkwise
 import pytest
-from local_cluster import LocalCluster, find_program, wait_until
+from local_cluster import LocalCluster, find_program, free_ports, wait_until
 
 JOBS = """\
 def total(rows, least, label):
@@ -155,11 +154,25 @@ def test_tls_cluster_needs_its_authority_and_token(tmp_path):
         cluster.destroy()
 
 
+def test_up_leaves_a_stopped_cluster_its_ports(start_cluster):
+    stopped = start_cluster(1)
+    stopped.command("down")
+    file = stopped.folder / "cluster.json"
+    text = file.read_text()
+    kept = [f"127.0.0.1:{port}" for port in range(10_240, 32_240) if port % 8]
+    nodes = [{"pid": 0, "dir": "node1", "address": address} for address in kept]
+    file.write_text(json.dumps({**json.loads(text), "nodes": nodes}))
+    try:
+        taken = {node["address"] for node in start_cluster(3).nodes}
+    finally:
+        file.write_text(text)
+    assert taken.isdisjoint(kept)
+
+
 def test_clients_check_the_name_in_a_certificate(tmp_path):
     keys = tmp_path / "keys"
     assert program("init", "--dir", keys, "--host", "db1").returncode == 0
-    with socket.create_server(("127.0.0.2", 0)) as probe:
-        address = f"127.0.0.2:{probe.getsockname()[1]}"
+    address = f"127.0.0.2:{free_ports(1)[0]}"
     token = (keys / "token").read_text().strip()
 
     def status():
@@ -190,9 +203,7 @@ def test_clients_check_the_name_in_a_certificate(tmp_path):
 def test_deployment_by_hand(tmp_path, file):
     keys = tmp_path / "keys"
     assert program("init", "--dir", keys, "--host", "localhost").returncode == 0
-    with ExitStack() as probes:
-        servers = [probes.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
-        addresses = [f"localhost:{server.getsockname()[1]}" for server in servers]
+    addresses = [f"localhost:{port}" for port in free_ports(3)]
     remote = ["--address", ",".join(addresses), "--credentials", keys]
 
     def voters():

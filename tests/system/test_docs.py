@@ -6,13 +6,12 @@ The commands that need many machines or minutes are only checked against their t
 import os
 import re
 import shlex
-import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from local_cluster import LocalCluster, find_program
+from local_cluster import LocalCluster, find_program, free_ports
 
 ROOT = Path(__file__).resolve().parents[2]
 PAGES = {page.stem: page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]}
@@ -134,8 +133,7 @@ def test_the_security_examples(folder):
 
 def test_the_deployment_examples(folder):
     """The one with sudo changes the machine; test_monitoring.py starts a node from its file."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = free_ports(1 + os.cpu_count() // 8)[0]  # A machine has a node for every 8 cores.
     script = "".join(example for example in examples("operations", "sh") if "sudo" not in example)
     script = re.sub(r"db\d", "localhost", script).replace("7400", str(port))
     started = "&>log &\nuntil grep -qs serving log; do kill -0 $!; sleep 0.05; done"

@@ -8,7 +8,7 @@ import socket
 import subprocess
 
 import pytest
-from local_cluster import children, free_ports, is_free, name_and_state, wait_until
+from local_cluster import children, free_ports, name_and_state, wait_until
 
 import chunkwise
 from chunkwise.command import find_program
@@ -19,7 +19,7 @@ HOSTS = ["127.0.9.1", "127.0.9.2", "127.0.9.3"]
 class Machines:
     def __init__(self, folder):
         self.folder = folder
-        self.port = next(port for port in free_ports(20) if is_free(port + 1))
+        self.port = free_ports(4)[0]
         self.processes = []
         subprocess.run([find_program(), "init", "--dir", folder / "keys"], check=True)
         for certificate in folder.glob("keys/*.pem"):

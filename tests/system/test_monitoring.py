@@ -1,7 +1,6 @@
 """What an operator watches and does: metrics, logs, health checks, a config file, restarts."""
 
 import json
-import socket
 import subprocess
 import threading
 import urllib.error
@@ -10,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from ledgers import probe
-from local_cluster import find_program, wait_until
+from local_cluster import find_program, free_ports, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 import chunkwise
@@ -91,8 +90,7 @@ def test_a_rolling_restart_fails_no_request(start_cluster):
 
 def test_a_node_starts_from_the_packaged_config_file(tmp_path):
     subprocess.run([find_program(), "init", "--dir", tmp_path / "keys", "--host", "localhost"])
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"localhost:{probe.getsockname()[1]}"
+    address = f"localhost:{free_ports(1)[0]}"
     text = (Path(__file__).parents[2] / "packaging/node.conf").read_text()
     text = text.replace("/etc/chunkwise", str(tmp_path)).replace("/var/lib", str(tmp_path))
     text += f"address = {address}\nseed = {address},{address}\nfailure_domain = rack7\n"
