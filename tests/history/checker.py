@@ -126,6 +126,23 @@ def _count_paths(figures, ops):
     figures["rare paths, at least"] = sum(most.values(), Counter())
 
 
+def tally(ops):
+    """A quick estimate of a report's figures, for a record that is still growing.
+
+    Only `check` knows which reads are exact. Nearly all are, and this counts every other one."""
+    figures = defaultdict(Counter)
+    ops = [op for op in ops if "end" in op or op["kind"] not in rules.OPERATION_KINDS]
+    answered = [op for op in ops if "snapshot" in op and op.get("job") not in jobs.UNANSWERABLE]
+    for kind in BATCH_KINDS:
+        figures["batches"][f"acknowledged: {kind}"] = sum(op["kind"] == kind for op in answered)
+    for kind in READ_KINDS:
+        for op in [op for op in answered if op["kind"] == kind][1::2]:
+            _count_read(figures, op, answers.EXACT)
+    _count_setting(figures, ops)
+    _count_paths(figures, ops)
+    return figures
+
+
 def messages(ops):
     """Counts the error messages, with their numbers left out."""
     failed = (op for op in ops if "error" in op)

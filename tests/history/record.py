@@ -83,12 +83,14 @@ class Log:
             self._file.write(line)
 
 
-def read(folder):
+def read(folder, is_growing=False):
     """Returns the operations and notes in the order they began, each as one dict."""
     entries = {}
     for path in sorted(Path(folder).glob("*.jsonl")):
         with open(path) as lines:
             for line in lines:
+                if is_growing and not line.endswith("\n"):
+                    break
                 fields = json.loads(line)
                 entries.setdefault(fields["id"], {}).update(fields)
     return sorted(entries.values(), key=lambda entry: entry["start"])

@@ -9,15 +9,17 @@ import traceback
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
-from . import backfill
+from . import backfill, checker
 from .curator import Curator
 from .explorer import Explorer
 from .keeper import Keeper
-from .record import COLUMNS, KEY, TABLE, Failure, Log
+from .record import COLUMNS, KEY, TABLE, Failure, Log, read
 from .steward import Steward
 from .workload import Analyst, Client, Designer, Detective, Reader, Writer, random_row
 
 SETTLED_PAGE = 50_000
+FURTHER_SECONDS = 5
+MOST_FURTHER_SECONDS = 240
 
 
 @dataclass
@@ -195,8 +197,11 @@ def _add_users(database, count):
     return tuple(tokens)
 
 
-def record(cluster, folder, options, disturb=None):
-    """Records into a new folder. `disturb(log, seconds)` must leave the cluster healed."""
+def record(cluster, folder, options, disturb=None, is_enough=None):
+    """Records into a new folder. `disturb(log, seconds)` must leave the cluster healed.
+
+    After `options.seconds`, clients and faults go on until `is_enough(figures)` holds."""
+    disturb = disturb or (lambda _, seconds: time.sleep(seconds))
     Path(folder).mkdir(parents=True)
     with cluster.connect() as database:
         database.create_table(TABLE, columns=COLUMNS, key=KEY)
@@ -224,10 +229,12 @@ def record(cluster, folder, options, disturb=None):
     watcher.start()
     try:
         ready.wait(60)
-        if disturb:
-            disturb(log, options.seconds)
-        else:
-            time.sleep(options.seconds)
+        disturb(log, options.seconds)
+        deadline = time.monotonic() + MOST_FURTHER_SECONDS
+        while is_enough and time.monotonic() < deadline:
+            if is_enough(checker.tally(read(folder, is_growing=True))):
+                break
+            disturb(log, FURTHER_SECONDS)
     finally:
         stop.set()
         for worker in (*processes, watcher):

@@ -14,9 +14,18 @@ from . import checker, jobs, nemesis, record, recorder
 FAULTS = ("kill_leader", "pause", "reboot_all", "old_disk", "empty_disk", "corrupt_disk")
 
 
-@pytest.fixture(scope="module")
-def folder(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("history")
+def checked_run(folder, options, faults, is_enough, nodes=4, settings=(), longest=3):
+    """Returns the record and its figures. A slow machine makes the run longer, and no thinner."""
+    with nemesis.LocalCluster(folder / "cluster", nodes, settings) as cluster:
+        disturb = nemesis.Nemesis(cluster, options.seed, faults, longest=longest)
+        recorder.record(cluster.for_clients(), folder / "record", options, disturb, is_enough)
+    report = checker.check(record.read(folder / "record"), processes=min(options.processes, 2))
+    assert not report.violations, f"{folder}\n{report}"
+    assert report.figures["faults"] and is_enough(report.figures), str(report)
+    return record.read(folder / "record"), report.figures
+
+
+def test_the_promises_hold_under_faults_and_a_doctored_record_fails(tmp_path):
     options = recorder.Options(
         seconds=40,
         processes=2,
@@ -26,26 +35,19 @@ def folder(tmp_path_factory):
         backfillers=1,
         retention_seconds=nemesis.RETENTION_SECONDS,
     )
-    with nemesis.LocalCluster(folder / "cluster", nodes=4) as cluster:
-        faults = nemesis.Nemesis(cluster, options.seed, FAULTS, longest=3)
-        recorder.record(cluster.for_clients(), folder / "record", options, faults)
-    return folder / "record"
 
+    def is_enough(figures):
+        exact = min(figures["reads"][f"{kind}: exact"] for kind in ("get", "scan", "job"))
+        return (
+            figures["ranges"]["most at once"] > 3
+            and figures["batches"]["acknowledged: write"] > 50
+            and exact > len(jobs.PARAMETERS)
+            and len(figures["jobs by user"]) == 3
+            and figures["back-fills"]["backfill: done"]
+            and figures["back-fills"]["audit: done"]
+        )
 
-# One test, as the fixture is costly and tests are spread over several processes.
-def test_the_promises_hold_under_faults_and_a_doctored_record_fails(folder):
-    report = checker.check(record.read(folder), processes=2)
-    assert not report.violations, f"{folder}\n{report}"
-    figures = report.figures
-    assert figures["faults"] and figures["ranges"]["most at once"] > 3, str(report)
-    assert figures["batches"]["acknowledged: write"] > 50, str(report)
-    for kind in "get", "scan", "job":
-        assert figures["reads"][f"{kind}: exact"] > len(jobs.PARAMETERS), str(report)
-    assert len(figures["jobs by user"]) == 3, str(report)
-    assert figures["back-fills"]["backfill: done"], str(report)
-    assert figures["back-fills"]["audit: done"], str(report)
-
-    ops = record.read(folder)
+    ops, _ = checked_run(tmp_path, options, FAULTS, is_enough)
     write = next(
         op for op in ops if op["kind"] == "write" and op.get("closing") and "snapshot" in op
     )
@@ -75,54 +77,47 @@ def test_jobs_that_go_on_from_checkpoints_are_exact(tmp_path):
     options = recorder.Options(
         seconds=25, processes=2, records=2000, settled_records=2000, save_share=0.1
     )
+
+    def is_enough(figures):
+        return figures["rare paths, at least"]["checkpoint.part_copied"]
+
+    kinds = ("kill", "pause", *nemesis.PLANNED_FAULTS)
     settings = ("checkpoint_interval=0s", "hold_above=50")
-    with nemesis.LocalCluster(tmp_path / "cluster", 4, settings) as cluster:
-        kinds = ("kill", "pause", *nemesis.PLANNED_FAULTS)
-        faults = nemesis.Nemesis(cluster, options.seed, kinds, longest=3)
-        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
-    ops = record.read(tmp_path / "record")
-    report = checker.check(ops, processes=2)
-    assert not report.violations, f"{tmp_path}\n{report}"
-    assert report.figures["faults"], str(report)
-    assert any("checkpoint.part_copied" in str(op) for op in ops if op["kind"] == "paths")
+    checked_run(tmp_path, options, kinds, is_enough, settings=settings)
 
 
 def test_detached_jobs_outlive_their_nodes(tmp_path):
     options = recorder.Options(
         seconds=15, processes=3, records=1000, pause=0.1, detach_share=1, pick_up_after=3
     )
-    with nemesis.LocalCluster(tmp_path / "cluster", nodes=3) as cluster:
-        faults = nemesis.Nemesis(cluster, options.seed, ("kill",), longest=3)
-        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
-    report = checker.check(record.read(tmp_path / "record"), processes=1)
-    assert not report.violations, f"{tmp_path}\n{report}"
-    assert report.figures["faults"], str(report)
-    assert report.figures["reads"]["jobs picked up after detaching"], str(report)
+
+    def is_enough(figures):
+        return figures["reads"]["jobs picked up after detaching"]
+
+    checked_run(tmp_path, options, ("kill",), is_enough, nodes=3)
 
 
 def test_changes_are_made_once_under_faults_and_lost_replies(tmp_path):
     options = recorder.Options(seconds=25, processes=1, records=1000, pause=0.2, stewards=3)
-    with nemesis.LocalCluster(tmp_path / "cluster", nodes=3) as cluster:
-        faults = nemesis.Nemesis(cluster, options.seed, ("kill_leader", "pause"), longest=3)
-        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
-    report = checker.check(record.read(tmp_path / "record"), processes=1)
-    assert not report.violations, f"{tmp_path}\n{report}"
-    assert report.figures["faults"], str(report)
-    for done in "made, saved to, altered and dropped", "records expired":
-        assert report.figures["tables"][done], str(report)
+
+    def is_enough(figures):
+        tables = figures["tables"]
+        return tables["made, saved to, altered and dropped"] and tables["records expired"]
+
+    checked_run(tmp_path, options, ("kill_leader", "pause"), is_enough, nodes=3)
 
 
 def test_updates_tags_and_erasing_hold_under_faults_and_a_doctored_record_fails(tmp_path):
     options = recorder.Options(seconds=25, processes=1, records=1000, pause=0.1, curator=1)
-    with nemesis.LocalCluster(tmp_path / "cluster", nodes=4) as cluster:
-        faults = nemesis.Nemesis(cluster, options.seed, FAULTS, longest=3)
-        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
-    report = checker.check(record.read(tmp_path / "record"), processes=1)
-    assert not report.violations, f"{tmp_path}\n{report}"
-    for action in "update", "erase", "tag", "read", "purge":
-        assert report.figures["curation"][f"{action}: done"], str(report)
 
-    ops = [op for op in record.read(tmp_path / "record") if op.get("action") != "update"]
+    def is_enough(figures):
+        actions = "update", "erase", "tag", "read"
+        return all(figures["curation"][f"{action}: done"] for action in actions)
+
+    ops, figures = checked_run(tmp_path, options, FAULTS, is_enough)
+    assert figures["curation"]["purge: done"]  # At the latest, that of the closing round.
+
+    ops = [op for op in ops if op.get("action") != "update"]
     assert {each.rule for each in checker.check(ops, processes=1).violations} == {"curation"}
 
 
@@ -130,15 +125,16 @@ def test_counts_heads_samples_and_failing_records_are_exact_under_faults(tmp_pat
     options = recorder.Options(
         seconds=20, processes=1, records=1000, settled_records=2000, pause=0.1, explorers=3
     )
-    with nemesis.LocalCluster(tmp_path / "cluster", nodes=4) as cluster:
-        faults = nemesis.Nemesis(cluster, options.seed, FAULTS, longest=3)
-        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
-    report = checker.check(record.read(tmp_path / "record"), processes=1)
-    assert not report.violations, f"{tmp_path}\n{report}"
-    figures = report.figures
-    assert figures["faults"] and figures["exceptions"]["with their record"], str(report)
-    assert figures["reads"]["count: exact"] and figures["reads"]["head: exact"], str(report)
-    assert figures["samples"].keys() == {"count", "head", "scan", "job"}, str(report)
+
+    def is_enough(figures):
+        return (
+            figures["exceptions"]["with their record"]
+            and figures["reads"]["count: exact"]
+            and figures["reads"]["head: exact"]
+            and figures["samples"].keys() == {"count", "head", "scan", "job"}
+        )
+
+    checked_run(tmp_path, options, FAULTS, is_enough)
 
 
 @pytest.mark.parametrize("fault", nemesis.FURTHER_FAULTS)
@@ -148,10 +144,8 @@ def test_rights_and_backups_hold_while_nodes_drain_and_disks_fill(tmp_path, faul
             pytest.skip("this user cannot mount a small file system")
         subprocess.run(["umount", tmp_path], check=True)
     options = recorder.Options(seconds=15, processes=1, records=1000, pause=0.2, keepers=1)
-    with nemesis.LocalCluster(tmp_path / "cluster", nodes=4) as cluster:
-        faults = nemesis.Nemesis(cluster, options.seed, (fault,), longest=4)
-        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
-    report = checker.check(record.read(tmp_path / "record"), processes=1)
-    assert not report.violations, f"{tmp_path}\n{report}"
-    assert report.figures["faults"], str(report)
-    assert report.figures["tables"]["backed up and restored"], str(report)
+
+    def is_enough(figures):
+        return figures["tables"]["backed up and restored"]
+
+    checked_run(tmp_path, options, (fault,), is_enough, longest=4)
