@@ -57,6 +57,18 @@ An audit of release 0.4 listed tests that were changed until they passed, and mo
 
 No other line that was removed from a test since 0.4 made it less strict.
 
+## Since release 0.5
+
+These await a second reader.
+
+| test | change |
+|---|---|
+| `test_under_faults.py`, all but the test of cut links | each run keeps its seed, faults and time, and then goes on for up to 240 s until it has the counts that it asserts. The minimums are the same. The checkpoint's path must now have a count above 0, where its name was enough |
+| `test_a_burst_of_large_writes_that_are_read_back…[300]`, and `test_bursts_of_large_writes_wait_for_memory` | **the tests were wrong.** They allow each request 300 s, but opened the table with the default of 30, which is the open bug hang-10. Opening now gets 300 s too. The case `[30]` is as it was |
+| `test_ten_thousand_chunks…`, `test_a_result_past_the_nodes_room…` | marked `alone`, with the same limit of 50 ms |
+| `test_clients_check_the_name_in_a_certificate`, `test_deployment_by_hand`, `test_a_node_starts_from_the_packaged_config_file`, `test_the_deployment_examples`, `test_machines.py` | only their ports: they come from `free_ports`, which reserves them |
+| the fuzzers in CI | 50,000 inputs each from seed 1, in place of 5 s from a new seed, which gave 10,000 to 45,000. RapidCheck has seed 1. `./dev fuzz` draws new seeds for both |
+
 ## Left open
 
 - **`test_a_later_purge_does_not_hide…`** failed in one of two runs of all cluster tests on a busy machine: the node answered a count while its disk was stuck. The cause is not known, nor whether it still had the record.

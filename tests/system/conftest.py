@@ -4,6 +4,7 @@
 faults or needs settings. `start_cluster(nodes, **settings)` gives the test a cluster of its own.
 When a cluster is given up, no node of it may have held its event loop for over 50 ms. Tests that
 are marked `bursts` are allowed 250 ms, or their own `stall_limit`; test_open_limits.py shows why.
+Those marked `alone` keep the 50 ms. `./dev` runs both kinds after all others.
 """
 
 import contextlib

@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 from ledgers import (
     FIXED_RANGES,
     SHARED_ROUNDS,
@@ -17,6 +18,7 @@ from ledgers import (
 from local_cluster import wait_until
 
 
+@pytest.mark.alone
 def test_ten_thousand_chunks_are_covered_while_ranges_split_merge_and_move(start_cluster):
     cluster = start_cluster(4, range_bytes="32K", merge_after="1s", balance_interval="50ms")
     db = cluster.connect()

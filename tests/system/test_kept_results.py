@@ -220,6 +220,7 @@ def test_a_users_results_push_out_only_their_own(start_cluster, sizes):
     assert "kept_result_bytes" in report(cluster, 0, his[0])["error"]["message"]
 
 
+@pytest.mark.alone
 def test_a_result_past_the_nodes_room_makes_way_for_jobs(start_cluster):
     cluster = start_cluster(1, node_memory_bytes="512M", workers=2)
     table = cluster.connect().load("t", [{"id": n} for n in range(100_000)], "id")

@@ -203,7 +203,7 @@ def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
 
     def write(number):
         with cluster.connect() as db:
-            db.table("t").write([{"id": number, "data": data}], timeout=300)
+            db.table("t", timeout=300).write([{"id": number, "data": data}], timeout=300)
 
     with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
         list(pool.map(write, range(batches)))
@@ -221,8 +221,10 @@ def test_a_burst_of_large_writes_that_are_read_back_stays_within_the_budget(star
 
     def write_and_read(number):
         with cluster.connect() as db:
-            db.table("t").write([{"id": number, "data": data}], timeout=300)
-            assert all(db.table("t").get(number, timeout=wait).data == data for _ in range(3))
+            db.table("t", timeout=wait).write([{"id": number, "data": data}], timeout=300)
+            assert all(
+                db.table("t", timeout=wait).get(number, timeout=wait).data == data for _ in range(3)
+            )
 
     with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
         list(pool.map(write_and_read, range(32)))
