@@ -19,10 +19,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from decimal import Decimal
 from pathlib import Path
-from types import CodeType, SimpleNamespace
+from types import CodeType
 from typing import Any
 
-from chunkwise.records import unpack_columns
+from chunkwise.records import Record, unpack_columns
 from workload import data
 
 from .dataset import Dataset
@@ -103,8 +103,8 @@ class Snapshot:
 
 def identical(a: Any, b: Any) -> bool:
     """Equal, with the same types, the same digits in numbers and the same order in dicts."""
-    if isinstance(a, SimpleNamespace) and hasattr(b, "_asdict"):  # A record.
-        return identical(vars(a), b._asdict())
+    if isinstance(a, Record) and hasattr(b, "_asdict"):
+        return identical(dict(a), b._asdict())
     if type(a) is not type(b):
         return False
     if isinstance(a, Decimal):

@@ -32,6 +32,10 @@ class Record(dict[str, Any]):
         except (AttributeError, KeyError):
             raise TypeError("unhashable type: 'Record' without its table's key") from None
 
+    def __setstate__(self, state: tuple[None, dict[str, Any]]) -> None:
+        """Without it, pickle would look for it among the columns of each record."""
+        self._key = state[1]["_key"]
+
     def __getattr__(self, name: str) -> Any:
         try:
             return self[name]

@@ -3,13 +3,12 @@
 A pickle can name any callable, so only plain data types and the job's own classes are let through.
 """
 
-import ast
+import array
 import base64
 import collections
 import copy
-import dataclasses
+import copyreg
 import enum
-import functools
 import http.client
 import importlib
 import io
@@ -17,18 +16,27 @@ import operator
 import pickle
 import re
 import sys
-from collections.abc import Callable, Iterable, Mapping
-from types import FrameType, FunctionType, TracebackType
+from collections.abc import Callable, Mapping
+from types import FunctionType
 from typing import IO, Any
 
 from .errors import Error, Refused
+from .local_definitions import (
+    LeftBehind,
+    LocalDefinitions,
+    factory,
+    left_behind,
+    named_tuple,
+    view_alone,
+)
 from .package_results import package_value
 from .packing.packages import package_of
-from .packing.returnable import RETURNABLE
 from .packing.sets import arrange
-from .packing.support.members import is_generated, set_state
+from .packing.support.members import is_generated, set_state, state_of
 from .packing.support.originals import ORIGINALS
 from .packing.support.recipes import fill_as, fill_mended, made_as, made_by_library
+from .packing.support.rows import fill_extras, is_returnable, returnable_modules, row_of
+from .packing.support.tracebacks import traceback_with
 from .records import Record, unpack_lazily
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
@@ -42,14 +50,14 @@ _METHODS = {
     "zoneinfo.ZoneInfo": "_unpickle",
 }
 _EXCEPTION_MODULES = {
-    *RETURNABLE,
+    *returnable_modules(),
     *"binascii dataclasses graphlib json.decoder pickle queue re struct zlib".split(),
 }
 _OWN_EQUALITY = "__eq__ __hash__ __reduce__ __reduce_ex__ __getstate__ __setstate__".split()
 _PLAIN_CONTAINERS = dict, set, collections.defaultdict, collections.OrderedDict
-_BUILDERS = (
-    "original fill_copy made_as fill_as made_by_library fill_mended laid_out fill_set".split()
-)
+_BUILDERS = """original fill_copy made_as fill_as made_by_library fill_mended fill_extras laid_out
+    fill_set local_function fill_function local_cell fill_cell local_class local_tuple_class
+    fill_class sent_definition""".split()
 _HEAP_TYPE = 1 << 9
 _BASES_MARK = b"\nbases:"  # After an exception's pickle, before the names of its classes.
 _FRAME = re.compile(r'^  File "(.*)", line (\d+), in (.*)$', re.MULTILINE)
@@ -73,55 +81,25 @@ def _attribute(kind: Any, name: str) -> Any:
     return kind[name]
 
 
-def _named_tuple(name: str, fields: Iterable[str]) -> type:
-    return _tuple_class(name, tuple(map(str, fields)))
-
-
-@functools.lru_cache(maxsize=256)
-def _tuple_class(name: str, fields: tuple[str, ...]) -> type:
-    return collections.namedtuple(name, fields, rename=True)
-
-
-def _dataclass(
-    name: str,
-    fields: Iterable[str],
-    options: Mapping[str, bool] | None = None,
-    ignored: Iterable[str] = (),
-) -> type:
-    """`ignored` are the fields that comparisons leave out."""
-    given: Any = {"eq": True, **(options or {})}
-    listed: list[Any] = [
-        (str(each), Any, dataclasses.field(compare=each not in ignored)) for each in fields
-    ]
-    return dataclasses.make_dataclass(name, listed, unsafe_hash=given["eq"], **given)
-
-
-def _refuse_call(name: str) -> None:
-    raise Refused(f"{name} depends on the job's own variables, so it cannot be called here")
-
-
-def _factory(copier: Any, *value: Any) -> Any:
-    if copier is NotImplemented:
-        return functools.partial(_refuse_call, *value)
-    if copier is not copy.deepcopy:
-        raise Refused("the job's result holds a functools.partial; return plain data")
-    return functools.partial(copy.deepcopy, *value)
-
-
 def _only_item(holder: Any, index: Any) -> Any:
     if type(holder) is not tuple or len(holder) != 1 or index != 0:
         raise Refused("the job's result holds operator.getitem; return plain data")
     return holder[0]
 
 
-# What the cluster sends in place of a class or a factory that was defined inside a function.
+# What recipes name beside the types of the table.
 _STAND_INS = {
-    ("collections", "namedtuple"): _named_tuple,
-    ("dataclasses", "make_dataclass"): _dataclass,
-    ("functools", "partial"): _factory,
+    ("array", "_array_reconstructor"): vars(array)["_array_reconstructor"],
+    ("builtins", "Ellipsis"): Ellipsis,
+    ("builtins", "NotImplemented"): NotImplemented,
+    **{("copyreg", n): vars(copyreg)[n] for n in ("_reconstructor", "__newobj__", "__newobj_ex__")},
+    ("collections", "namedtuple"): named_tuple,
+    ("functools", "partial"): factory,
+    ("_chunkwise", "left_behind"): left_behind,
+    ("_chunkwise", "view_alone"): view_alone,
     ("copy", "deepcopy"): copy.deepcopy,
     ("re", "compile"): re.compile,
-    ("_chunkwise", "Record"): Record,  # For a dict that was made from a record.
+    ("_chunkwise", "Record"): Record,
     ("_operator", "or_"): operator.or_,  # For a Flag.
     ("_operator", "getitem"): _only_item,  # For a large collection in an attribute.
 }
@@ -143,14 +121,12 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
         return None
     found = getattr(importlib.import_module(module), name, None)
     is_exception = isinstance(found, type) and issubclass(found, BaseException)
-    return found if is_exception or name in RETURNABLE.get(module, "").split() else None
+    return found if is_exception or is_returnable(module, name) else None
 
 
-class _Finder:
+class _Finder(LocalDefinitions):
     """See packing/support/originals.py."""
 
-    definitions: Definitions
-    copies: dict[int, Any]  # The objects that were made here. No other may be filled.
     unchanged: dict[int, bool]
 
     def _sent(self, name: str, has_copy: bool) -> Any:
@@ -170,27 +146,31 @@ class _Finder:
     def original(self, name: str, kind: Any = None) -> Any:
         if (found := self._sent(name, kind is not None)) is None:
             found = object.__new__(kind)
-            self.copies[id(found)] = found
+            self.made[id(found)] = found
         return found
 
+    def sent_definition(self, module: str, name: str) -> Any:
+        return self.find_class(module, name)
+
     def fill_copy(self, value: Any, state: list[tuple[str, Any]]) -> None:
-        if id(value) in self.copies:
+        if id(value) in self.made:
             set_state(value, state)
 
     def made_as(self, kind: Any, arguments: tuple[Any, ...], is_interned: bool) -> Any:
         made = made_as(kind, arguments, is_interned)
-        self.copies[id(made)] = made
+        self.made[id(made)] = made
         if isinstance(made, frozenset):
             _require_all(made, len(arguments[0]))
         return made
 
     def fill_as(self, value: Any, parts: dict[str, Any]) -> None:
-        if id(value) in self.copies:
+        if id(value) in self.made or self._is_new(type(value), type):
             _require_all(fill_as(value, parts), len(parts.get("items", ())))
+            _mark_absent(value, parts)
 
-    def _require_own(self, kind: Any) -> None:
-        if not any(kind is each for each in self.definitions.values()):
-            raise Refused(f"the job's result builds {kind!r} as if it were a class of the job")
+    def fill_extras(self, value: Any, parts: Any) -> None:
+        if (row := row_of(type(value))) and row.returns:
+            fill_extras(value, parts)
 
     def made_by_library(self, kind: Any, arguments: tuple[Any, ...], is_called: bool) -> Any:
         self._require_own(kind)
@@ -199,6 +179,7 @@ class _Finder:
     def fill_mended(self, value: Any, parts: dict[str, Any]) -> None:
         self._require_own(type(value))
         fill_mended(value, parts)
+        _mark_absent(value, parts)
 
     def persistent_load(self, given: Any) -> Any:
         """Gets the name, and perhaps a copy, of a part of an original, or else a finished set."""
@@ -225,10 +206,9 @@ class _Finder:
         if module == "_chunkwise" and name in _BUILDERS:
             return getattr(self, name)
         if (found := _find(module, name, self.definitions)) is None:
-            own = "named tuples and dataclasses" if module == "job" else "classes"  # Of a Source.
             raise Refused(
                 f"the job's result holds a {module}.{name}, which the client does not rebuild; "
-                f"return plain data, arrays, frames, or objects of the job's own {own}"
+                "return plain data, arrays, frames, or objects of the job's own classes"
             )
         for base in found.__mro__[1:] if isinstance(found, type) else ():
             # It could be made as that is. The bases of scikit-learn's estimators keep no state.
@@ -242,21 +222,19 @@ class _Finder:
         return found
 
 
+def _mark_absent(value: Any, parts: dict[str, Any]) -> None:
+    """For the attributes that could not come back, and that its class has not made again."""
+    for name in parts.get("absent", ()):
+        if name not in dict(state_of(value)):
+            set_state(value, [(name, LeftBehind(f"{type(value).__name__}.{name}"))])
+
+
 class _Unpickler(_Finder, pickle.Unpickler):
     pass
 
 
-def _has_own_arguments(kind: Any) -> bool:
-    """Pickle calls an exception's class with `args`, which such a constructor does not expect."""
-    if not (isinstance(kind, type) and issubclass(kind, BaseException)):
-        return False
-    return isinstance(kind.__init__, FunctionType) and kind.__reduce__ is BaseException.__reduce__
-
-
 def _load_reduce(unpickler: Any) -> None:
     arguments, maker = unpickler.stack.pop(), unpickler.stack.pop()
-    if _has_own_arguments(maker):
-        arguments, maker = (maker, *arguments), maker.__new__
     unpickler.stack.append(made := maker(*arguments))
     if arguments and isinstance(made, set | frozenset) and isinstance(arguments[0], list):
         _require_all(made, len(arguments[0]))
@@ -265,7 +243,8 @@ def _load_reduce(unpickler: Any) -> None:
 def _load_build(unpickler: Any) -> None:
     """A package's `__setstate__` trusts what it is given."""
     kind = type(unpickler.stack[-2])
-    if kind not in unpickler.definitions.values() and package_of(kind.__module__):
+    is_own = kind is Record or id(kind) in unpickler._own or id(kind) in unpickler.made
+    if not is_own and package_of(kind.__module__):
         raise Refused(f"the job's result sets the state of a {kind.__name__}")
     pickle._Unpickler.dispatch[pickle.BUILD[0]](unpickler)
 
@@ -318,20 +297,16 @@ class _SlowUnpickler(_Finder, pickle._Unpickler):
 
 
 def load_value(pickled: IO[bytes], definitions: Definitions) -> Any:
-    needs_care = any(_has_own_arguments(d) or _has_own_equality(d) for d in definitions.values())
+    needs_care = any(map(_has_own_equality, definitions.values()))
     needs_care |= WITH_PACKAGES.keys() <= definitions.keys()
     unpickler: Any = (_SlowUnpickler if needs_care else _Unpickler)(pickled)
-    unpickler.definitions, unpickler.copies, unpickler.unchanged = definitions, {}, {}
+    unpickler.definitions, unpickler.made, unpickler.unchanged = definitions, {}, {}
     try:
         return unpickler.load()
     except (Error, OSError, http.client.HTTPException, MemoryError):
         raise
     except Exception as error:
-        is_record = "SimpleNamespace" in str(error) and "unhashable" in str(error)
-        cause = (
-            "it has records in a set or as keys; return their keys" if is_record else repr(error)
-        )
-        raise Refused(f"the job's result cannot be rebuilt here: {cause}") from error
+        raise Refused(f"the job's result cannot be rebuilt here: {error!r}") from error
 
 
 def load_exception(
@@ -348,13 +323,14 @@ def load_exception(
     names = bases.decode().split() if mark else [described["type"]]
     rebuilt: BaseException = error if faithful else _from_description(described, names, definitions)
     earlier, _, last = described["traceback"].rpartition(_TRACEBACK_HEADING)
-    if earlier.strip():
+    if earlier.strip() and not (rebuilt.__cause__ or rebuilt.__context__):
         rebuilt.__cause__ = JobTraceback(f"\n{described['traceback']}")
     if not hasattr(rebuilt, "record"):  # The job's own class may use the name.
         packed = base64.b64decode(described.get("packed_record", ""))
         record = next(unpack_lazily(packed, tuple(described["key"]))) if packed else None
         vars(rebuilt)["record"] = record
-    return rebuilt.with_traceback(_frames(last))
+    frames = [(filename, int(line), name) for filename, line, name in _FRAME.findall(last)]
+    return rebuilt.with_traceback(traceback_with(tuple(frames)))
 
 
 def _full_name(definition: Any) -> str:
@@ -387,27 +363,3 @@ def _from_description(
     error = kind.__new__(kind, *(["", [Exception(described["message"])]] if is_group else []))
     error.args = (described["message"],)
     return error
-
-
-def _frames(text: str) -> TracebackType | None:
-    """Real traceback objects, so that debuggers and notebooks show the lines as usual."""
-    traceback = None
-    for filename, line, name in reversed(_FRAME.findall(text)):
-        frame = _finished_frame(filename, int(line), name)
-        # IPython searches for ever for an instruction that the frame's code does not have.
-        traceback = TracebackType(traceback, frame, frame.f_lasti, int(line))
-    return traceback
-
-
-def _finished_frame(filename: str, line: int, name: str) -> FrameType:
-    """All its instructions are on that line, in no column."""
-    place: Any = {
-        "lineno": line,
-        "end_lineno": line,
-        "col_offset": -1,
-        "end_col_offset": -1,
-    }
-    tree = ast.Expression(ast.Call(ast.Name("current", ast.Load(), **place), [], [], **place))
-    code = compile(tree, filename, "eval").replace(co_name=name, co_qualname=name)
-    frame: FrameType = eval(code, {"current": sys._getframe}, {})
-    return frame

@@ -4,6 +4,7 @@ import abc
 import array
 import calendar
 import collections
+import copy
 import dataclasses
 import datetime
 import fractions
@@ -12,6 +13,7 @@ import ipaddress
 import itertools
 import random
 import re
+import string
 import zoneinfo
 
 import pytest
@@ -115,9 +117,11 @@ def test_a_pattern_comes_back_that_its_class_would_make_again(txns):
     assert vars(pair) == {"a": 1, "b": "b", "rule": re.compile("b+", re.I)}
 
 
-@pytest.mark.known_issue("promise-883", raises=chunkwise.InvalidInput)
 def test_fields_come_back_beside_a_function_that_their_class_would_make_again(txns):
-    assert repr(txns.run(returning_a_rule("lambda x: x > self.a"))) == "Pair(a=1, b='b')"
+    pair = txns.run(returning_a_rule("lambda x: x > self.a"))
+    assert repr(pair) == "Pair(a=1, b='b')"
+    with pytest.raises(chunkwise.Refused, match="part of a Pair stayed in the cluster"):
+        pair.rule(2)
 
 
 def test_a_field_with_its_value_in_the_class_comes_back_in_a_large_result(txns):
@@ -132,18 +136,23 @@ def test_a_field_with_its_value_in_the_class_comes_back_in_a_large_result(txns):
     assert sum(each.flagged for each in txns.run(job).values()) == 40_000
 
 
-@pytest.mark.parametrize("base", ["set", "dict", "list"])
-def test_a_local_dataclass_that_is_a_container_too_is_refused(txns, base):
-    with pytest.raises(chunkwise.InvalidInput, match=f"Pair, which would be no {base}"):
-        txns.run(returning_a_pair(f"@dataclass\nclass Pair({base})"))
+@pytest.mark.parametrize("base", [set, dict, list])
+def test_a_local_dataclass_that_is_a_container_too_stays_one(txns, base):
+    head = f"@dataclass\nclass Pair({base.__name__})"
+    fill = f"def __post_init__(self): {base.__name__}.__init__(self, {{1: 2}})"
+    pair = txns.run(returning_a_pair(head, fill))
+    assert (repr(pair), base.copy(pair)) == ("Pair(a=1, b='b')", base({1: 2}))
 
 
-def test_another_class_of_a_source_is_refused(txns):
-    with pytest.raises(chunkwise.Refused, match="job.Own.*own named tuples and dataclasses"):
-        txns.run(chunkwise.Source("class Own: pass\ndef job(_): return Own()", "job"))
+def test_a_method_of_a_sources_class_is_refused_when_it_is_used(txns):
+    text = "class Own:\n def __init__(self): self.n = 0\n def __bool__(self): return False\n"
+    own = txns.run(chunkwise.Source(text + "def job(_): return Own()", "job"))
+    assert vars(own) == {"n": 0}
+    with pytest.raises(chunkwise.Refused, match="Own.__bool__ stayed in the cluster"):
+        bool(own)
 
 
-def test_a_local_class_with_its_own_equality_is_refused(txns):
+def test_a_local_class_keeps_its_own_equality(txns):
     def job(rows):
         class Visit(collections.namedtuple("Visit", "name")):
             def __eq__(self, other):
@@ -154,8 +163,8 @@ def test_a_local_class_with_its_own_equality_is_refused(txns):
 
         return {Visit(t.name): t.id for t in rows}
 
-    with pytest.raises(chunkwise.InvalidInput, match="Visit, whose own __eq__"):
-        txns.run(job)
+    ours, theirs = both(txns, job)
+    assert repr(ours) == repr(theirs)
 
 
 class Forgetful:
@@ -173,9 +182,29 @@ class Forgetful:
 
 
 @pytest.mark.parametrize("kind", [dict.fromkeys, set, frozenset, collections.Counter])
+def test_an_object_keeps_what_its_own_recipe_forgets(txns, kind):
+    ours, theirs = both(txns, lambda rows: kind([Forgetful(t.name, t.n) for t in rows]))
+    assert ours == theirs
+
+
+class Graded(Forgetful):
+    is_exact = False
+
+    def __eq__(self, other):
+        return self.name == other.name and (self.n == other.n or not Graded.is_exact)
+
+    def __hash__(self):
+        return hash(self.name)
+
+
+@pytest.mark.parametrize("kind", [dict.fromkeys, set, frozenset, collections.Counter])
 def test_a_container_that_would_lose_entries_is_refused(txns, kind):
-    with pytest.raises(chunkwise.Refused, match="Forgetful.*lose entries"):
-        txns.run(lambda rows: [kind([Forgetful(t.name, t.n) for t in rows])])
+    def job(rows):
+        Graded.is_exact = True
+        return [kind([Graded(t.name, t.n) for t in rows])]
+
+    with pytest.raises(chunkwise.Refused, match="Graded.*lose entries"):
+        txns.run(job)
 
 
 def test_addresses_keep_their_scopes(txns, monkeypatch):
@@ -188,7 +217,7 @@ def test_addresses_keep_their_scopes(txns, monkeypatch):
     assert ours == theirs
 
 
-def test_a_factory_with_state_is_not_called(txns):
+def test_a_factory_with_state_is_not_taken_for_a_constant(txns):
     def job(rows):
         found, numbers, width = [], itertools.count(), ["a", "b"]
 
@@ -205,9 +234,9 @@ def test_a_factory_with_state_is_not_called(txns):
 
     ours, theirs = both(txns, job)
     assert ours == theirs and ours[3]["new"] == [0, 0]
-    for stateful in ours[0], ours[2]:
-        with pytest.raises(chunkwise.Refused, match="job's own variables"):
-            stateful["new"]
+    assert ours[0]["new"] is ours[1][len(theirs[1])]
+    with pytest.raises(chunkwise.Refused, match="job's own variables"):
+        ours[2]["new"]
 
 
 class Rule:
@@ -302,9 +331,22 @@ def test_an_exception_keeps_a_lone_surrogate(txns):
     assert caught.value.args == ("caf\udce9",)
 
 
-def test_records_in_a_set_are_refused_by_name(txns):
-    with pytest.raises(chunkwise.Refused, match="records in a set"):
-        txns.run(lambda rows: {t for t in rows})
+@pytest.mark.parametrize(
+    "job",
+    [
+        lambda rows: [rows[0]],
+        lambda rows: [t for t in rows],
+        lambda rows: {t for t in rows},
+        lambda rows: {t: [t, collections.deque([t])] for t in rows},
+        lambda rows: [copy.copy(t) for t in rows],
+    ],
+)
+def test_returned_records_act_as_scanned_ones(txns, job):
+    def shown(records):
+        return [(type(t), dict(t), t["amount"], t.name, hash(t)) for t in records]
+
+    ours, theirs = both(txns, job)
+    assert ours == theirs and shown(ours) == shown(theirs)
 
 
 def test_a_second_tables_records_come_back_with_all_its_columns(txns, cluster):
@@ -316,7 +358,8 @@ def test_a_second_tables_records_come_back_with_all_its_columns(txns, cluster):
     cluster.table("accounts").add_column("tier", "int")
     submitted = txns.submit(job, {"accounts": accounts})
     for result in submitted.result(), cluster.job(submitted.id).result():
-        assert [vars(each) for each in result] == [{"id": 1, "home": "US", "tier": None}]
+        assert result == [{"id": 1, "home": "US", "tier": None}]
+        assert {*result} == {*cluster.table("accounts").scan()}
 
 
 def test_a_set_comes_back_in_the_jobs_order(txns):
@@ -403,7 +446,7 @@ def test_an_unchanged_object_that_holds_the_librarys_is_the_one_that_was_sent(tx
 
 
 @pytest.mark.parametrize(
-    "held", [re.compile("a"), random.Random(1), len, "".join], ids=lambda x: type(x).__name__
+    "held", [string.Template("a"), random.Random(1), len, "".join], ids=lambda x: type(x).__name__
 )
 def test_an_unchanged_object_may_hold_what_cannot_come_back(txns, cluster, held):
     def job(rows, boxes):

@@ -159,7 +159,7 @@ def test_they_come_back_as_the_first_tables_do(accounts):
         return {t.id: t for t in rows}, {a.id: a for a in accounts}
 
     first, second = accounts.run(job, accounts=accounts)
-    assert first == second and vars(second[1]) == {"id": 1, "home": "cd"}
+    assert first == second and second[1] == {"id": 1, "home": "cd"}
 
 
 @pytest.mark.parametrize("accounts", [100], indirect=True)

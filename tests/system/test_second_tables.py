@@ -5,7 +5,6 @@ import json
 from collections import Counter, defaultdict, namedtuple
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
-from types import SimpleNamespace
 
 import pytest
 
@@ -296,8 +295,8 @@ def test_both_tables_are_at_one_snapshot(table, numbers):
 
     count, (record,) = numbers.submit(both, {"other": other}, snapshot=before).result()
     assert (count, record.k, record.v) == (2, 1, "old")
-    assert numbers.run(both, other=other) == (3, [SimpleNamespace(k=1, v="new")])
-    assert numbers.run(both, other=numbers) == (3, [SimpleNamespace(n=n) for n in (1, 2, 3)])
+    assert numbers.run(both, other=other) == (3, [{"k": 1, "v": "new"}])
+    assert numbers.run(both, other=numbers) == (3, [{"n": n} for n in (1, 2, 3)])
 
 
 def test_it_needs_the_right_to_read_and_the_same_table(db, shared_cluster, table, numbers):

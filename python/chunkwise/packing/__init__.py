@@ -33,8 +33,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   computed.py      finds the names, code and formats that a job puts together
   releases.py      compares the answers that differ between patch releases
   expectation.py   what the cluster must find after rebuilding
-  returnable.py    what a result may name of the library
-  support/         describes objects, on both sides
+  support/         describes objects, on both sides; its rows.py says which types may travel
 """
 
 import ast

@@ -14,13 +14,12 @@ from .foreign import plain_value
 from .lookups import Cache, subclasses_in_order
 from .named import listings, words_in_strings
 from .packer import Packer
-from .returnable import RETURNABLE
 from .scopes import UNDEFINED
 from .support import support_text, text_for_packages
-from .support.checking import KEEPS_A_HASH
 from .support.describing import Description, describe, labels_of
 from .support.hashes import LostHashes
 from .support.originals import ORIGINALS, Originals
+from .support.returning import KEEPS_A_HASH
 from .values import Verbatim
 
 
@@ -93,7 +92,6 @@ def write(
         "labels": list(map(labels_of, definitions)),
         "names": names,
         "digest": digest,
-        "returnable": list(RETURNABLE),
         "hash_of_text": hash("text"),
         "lost_hashes": _lost_hashes(description, definitions, packer.values.hashed_in_pickles),
         "variables": [[place.module, place.name] for place, _ in variables],

@@ -3,15 +3,12 @@
 import builtins
 import collections
 import contextlib
-import copyreg
 import dataclasses
 import datetime
 import decimal
 import enum
 import functools
-import gc
 import hashlib
-import ipaddress
 import json
 import math
 import posixpath
@@ -40,10 +37,10 @@ from .foreign import Kind, common_kind, kind_of, plain_value
 from .long_lists import LongLists
 from .packages import is_installed, module_of
 from .sets import Layout, is_plain_subclass, layout_of, unusual_layout
-from .support.describing import VIEWS
 from .support.hashes import forget_hashing, kept_hashes
 from .support.members import FIELD_OPTIONS, base_in_package, dict_of
 from .support.recipes import needs_recipe, own_recipe
+from .support.rows import NoRow, fill_extras, is_plain_class, own_pickle, recipe_of, row_of
 from .survey import is_harmless
 
 SUPPORT = "__import__('_chunkwise')"  # support/, in the cluster.
@@ -398,10 +395,6 @@ class ValueWriter:
             return self._float(value)
         if kind is MappingProxyType:
             return self._call(kind, [viewed(value)], module)
-        if isinstance(value, VIEWS):
-            base = collections.OrderedDict if kind.__name__.startswith("o") else dict
-            method = f"{self.write(base, module)}.{kind.__name__.partition('_')[2]}"
-            return f"{method}({self._items(gc.get_referents(value), module)})"
         if kind.__module__ == "configparser" and kind.__name__.endswith("ConfigParser"):
             return f"{SUPPORT}.config_parser({self._items([kind, _settings_of(value)], module)})"
         if kind.__module__ == "configparser" and kind.__name__ == "SectionProxy":
@@ -444,8 +437,6 @@ class ValueWriter:
         is_property = isinstance(value, property) and kind.__init__ is property.__init__
         if is_property or kind in (enum.property, types.DynamicClassAttribute):
             return self._call(kind, [value.fget, value.fset, value.fdel, value.__doc__], module)
-        if kind in (classmethod, staticmethod):
-            return self._call(kind, [value.__func__], module)
         if kind is functools.cached_property:
             return f"{SUPPORT}.cached_property({self._items([value.func, value.attrname], module)})"
         if kind is functools.singledispatchmethod:
@@ -495,19 +486,28 @@ class ValueWriter:
         if self._needs_recipe(kind) and not is_plain_subclass(kind):
             if expression := self._by_own_recipe(value, module):
                 return self._as_attached(value, expression, module)
-        if kind is ipaddress.IPv6Address and value.scope_id:  # Its recipe may leave that out.
-            return self._call(kind, [str(value)], module)
-        reduce = copyreg.dispatch_table.get(kind)
+        if isinstance(value, BaseException) and (value.__cause__ or value.__context__):
+            raise Refused(f"a {kind.__qualname__} cannot be sent with the error that led to it")
         try:
-            recipe = reduce(value) if reduce else value.__reduce_ex__(4)
-        except TypeError as error:
+            is_listed = row_of(kind) or is_standard(kind.__module__) and not is_plain_class(kind)
+            recipe = recipe_of(value) if is_listed else NotImplemented
+            recipe = own_pickle(value) if recipe is NotImplemented else recipe
+        except (NoRow, TypeError) as error:
             raise Refused(f"a {kind.__qualname__} cannot be sent to the cluster") from error
         if isinstance(recipe, str):
             if not is_standard(kind.__module__):
                 raise Refused(f"{recipe}, a {kind.__qualname__}, cannot be sent to the cluster")
             home = "builtins" if hasattr(builtins, recipe) else kind.__module__
             return f"{import_expression(home)}.{recipe}"
-        function, arguments, state, items, pairs = (*recipe, None, None, None)[:5]
+        return self._followed(value, recipe, module)
+
+    def _followed(self, value: Any, recipe: Any, module: str) -> str:
+        kind = type(value)
+        function, arguments, state, items, pairs, fill = (*recipe, None, None, None, None)[:6]
+        if fill is not None:
+            made = self._followed(value, (function, arguments, None, items, pairs), module)
+            filler = Verbatim(f"{SUPPORT}.fill_extras") if fill is fill_extras else fill
+            return f"{SUPPORT}.filled({made}, {self._items([filler, state], module)})"
         if function is kind and is_plain_subclass(kind):
             function, arguments = Verbatim(f"{SUPPORT}.lay_out_set"), (
                 kind,

@@ -70,11 +70,6 @@ bool hashes_texts_alike() {
   return from_support("hashes_texts_alike").ptr() == Py_True;
 }
 
-py::object scanned_record_class() {
-  const py::object own = from_support("Record");
-  return own ? own : library_object("builtins.dict");
-}
-
 py::object recipe_of_original(py::handle object) {
   if (Py_TYPE(object.ptr())->tp_hash != PyBaseObject_Type.tp_hash) return {};
   return ask(from_support("originals"), object);
@@ -82,13 +77,6 @@ py::object recipe_of_original(py::handle object) {
 
 py::object id_of_part(py::handle object) {
   return ask(from_support("parts"), object);
-}
-
-bool has_own_recipe(py::handle type) {
-  if (!PyType_HasFeature(reinterpret_cast<PyTypeObject*>(type.ptr()), Py_TPFLAGS_HEAPTYPE))
-    return false;
-  const py::object classes = from_support("classes_with_recipes");
-  return classes && classes.contains(checked(PyLong_FromVoidPtr(type.ptr())));
 }
 
 py::object recipe_of_set_subclass(py::handle object) {

@@ -15,17 +15,11 @@ py::object recipe_of_original(py::handle object);
 // Likewise, the persistent id of a container or the like that such an object holds.
 py::object id_of_part(py::handle object);
 
-// What stands for the class of the client's scanned records, or else dict.
-py::object scanned_record_class();
-
 // Whether the client is known to hash a text as the cluster does.
 bool hashes_texts_alike();
 
 // Null unless it is a kind of set whose order pickle would lose.
 py::object recipe_of_set_subclass(py::handle object);
-
-// Whether the client sent this class, and must build its objects without their own methods.
-bool has_own_recipe(py::handle type);
 
 // Only `persistent_id` is asked about a plain list, dict or set. One of these serves one pickler.
 class PersistentIds {

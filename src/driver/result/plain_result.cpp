@@ -8,7 +8,6 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
-#include "driver/result/local_classes.h"
 #include "driver/result/pickle_opcodes.h"
 #include "driver/result/value_pickler.h"
 #include "frontend/classes.h"
@@ -55,7 +54,9 @@ class Survey {
     if (PyUnicode_CheckExact(raw) && PyUnicode_IS_ASCII(raw)) return true;
     if (PyLong_CheckExact(raw) || PyFloat_CheckExact(raw)) return true;
     if (!is_container(object) && is_scalar_type(object)) return scalar_to_value(object).bound();
-    if (is_table_record(object)) return true;
+    if (const py::handle type = py::type::handle_of(object); is_table_record(object)) {
+      return second_table_of(type) == nullptr || admit(type);
+    }
     if (depth > kMaxDepth) return false;
     if (!is_shared(object)) return holds_plain(object, depth);
     if (const auto [known, is_new] = shared_.try_emplace(raw, false); !is_new) return known->second;
@@ -79,9 +80,6 @@ class Survey {
     if (!admit(py::type::handle_of(object)) || recipe_of_original(object)) return false;
     if (PyTuple_Check(object.ptr())) return for_each_item(object, is_plain_item);
     const py::object attributes = checked(PyObject_GenericGetDict(object.ptr(), nullptr));
-    for (const py::object& field : needed_fields_.at(py::type::handle_of(object).ptr())) {
-      if (PyDict_Contains(attributes.ptr(), field.ptr()) != 1) return false;
-    }
     // Its holders are the object and this function.
     return Py_REFCNT(attributes.ptr()) == 2 && for_each_item(attributes, is_plain_item);
   }
@@ -94,19 +92,14 @@ class Survey {
     const bool is_bare_tuple =
         raw->tp_base == &PyTuple_Type && raw->tp_dictoffset == 0 && py::hasattr(type, "_fields");
     const bool is_bare_object = raw->tp_new == PyBaseObject_Type.tp_new && raw->tp_dictoffset != 0;
-    if (!is_job_class(type) || !(is_bare_tuple || is_bare_object) || !pickles_plainly(type)) {
-      return false;
-    }
-    classes.push_back(py::reinterpret_borrow<py::object>(type));
-    std::vector<py::object>& needed = needed_fields_[type.ptr()];
-    for (const std::string& field : fields_in_local_class(type)) {
-      needed.push_back(py::str(field));
-    }
-    return true;
+    const bool is_bare =
+        second_table_of(type) != nullptr ||
+        (is_job_class(type) && (is_bare_tuple || is_bare_object) && Returner().is_bare(type));
+    if (is_bare) classes.push_back(py::reinterpret_borrow<py::object>(type));
+    return is_bare;
   }
 
   absl::flat_hash_map<PyObject*, bool> shared_;  // False too while it is being gone through.
-  absl::flat_hash_map<PyObject*, std::vector<py::object>> needed_fields_;  // By class.
 };
 
 class Writer {
@@ -144,8 +137,10 @@ class Writer {
     }
     if (const Value scalar = scalar_to_value(object); scalar.bound()) return values_.write(scalar);
     if (is_table_record(object)) {
-      values_.recall(ValuePickler::kNamespace);
-      return write_attributes(fields_of_record(object));
+      const py::handle type = py::type::handle_of(object);
+      values_.begin_record();
+      for_each_item(fields_of_record(object), [&](PyObject* item) { return write(item), true; });
+      return values_.end_record(second_table_of(type) != nullptr ? type : py::handle());
     }
     const auto is_own = [&](const py::object& type) {
       return type.is(py::type::handle_of(object));

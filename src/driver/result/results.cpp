@@ -3,17 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <set>
 #include <sstream>
 
 #include "base/text.h"
 #include "cpython/convert.h"
-#include "cpython/packages.h"
-#include "cpython/record_dicts.h"
 #include "driver/result/identities.h"
-#include "driver/result/local_classes.h"
 #include "driver/support.h"
 #include "frontend/classes.h"
 #include "frontend/interrupt.h"
@@ -27,163 +23,11 @@ using namespace pybind11::literals;
 constexpr int kPickleProtocol = 5;
 constexpr int kLastProtocolWithNamedMemo = 3;
 constexpr int kMaxJsonDepth = 200;
-constexpr int kMaxFactoryDepth = 4;
 constexpr size_t kMaxTracebackFrames = 100;
 
-// The name under which the client knows a function or class that it sent, or else null.
-py::object name_in_client(py::handle object) {
-  if (PyCallable_Check(object.ptr()) == 0 || !py::hasattr(object, "__qualname__")) return {};
-  const py::object home = py::module_::import("sys").attr("modules").attr("get")(
-      py::getattr(object, "__module__", py::none()));
-  if (!PyModule_Check(home.ptr())) return {};
-  auto names = py::reinterpret_borrow<py::dict>(PyModule_GetDict(home.ptr()));
-  if (const py::object hidden = from_support("hidden_names"))
-    names = hidden.attr("get")(object.attr("__module__"), names);
-  for (auto [name, value] : names) {
-    if (value.is(object) && text_of(name).starts_with("_sent_")) return py::str(name);
-  }
-  return {};
-}
-
-py::object recipe(const char* maker, auto&&... arguments) {
-  return py::make_tuple(library_object(maker), py::make_tuple(arguments...));
-}
-
-py::object view_recipe(py::handle view) {
-  const bool is_keys = PyDictKeys_Check(view.ptr());
-  const bool is_items = PyDictItems_Check(view.ptr());
-  const py::object pairs = is_items  ? py::reinterpret_borrow<py::object>(view)
-                           : is_keys ? library_object("builtins.zip")(view, view)
-                                     : library_object("builtins.enumerate")(view);
-  const bool is_ordered = Py_TYPE(view.ptr())->tp_base != &PyBaseObject_Type;
-  const py::object kind = library_object(is_ordered ? "collections.OrderedDict" : "builtins.dict");
-  const char* const part = is_keys ? "keys" : is_items ? "items" : "values";
-  return py::make_tuple(kind.attr(part), py::make_tuple(kind(pairs)));
-}
-
-// These classes pickle an object of a subclass without its attributes, and the dicts among them
-// call its constructor with their own arguments.
-py::object subclass_recipe(py::handle object) {
-  const py::handle kind = py::type::handle_of(object);
-  if (has_own_recipe(kind)) return {};
-  const auto inherits = [&](const char* name) {
-    const py::object base = library_object(name);
-    return !kind.is(base) && py::isinstance(object, base) &&
-           kind.attr("__reduce__").is(base.attr("__reduce__")) &&
-           kind.attr("__reduce_ex__").is(base.attr("__reduce_ex__"));
-  };
-  if (PyDict_Check(object.ptr())) {
-    const bool has_factory = inherits("collections.defaultdict");
-    if (!has_factory && !inherits("collections.Counter")) return {};
-    py::dict members;
-    if (has_factory) members["default_factory"] = object.attr("default_factory");
-    return py::make_tuple(library_object("copyreg.__newobj__"), py::make_tuple(kind),
-                          py::make_tuple(object.attr("__dict__"), members), py::none(),
-                          py::iter(object.attr("items")()));
-  }
-  if (!std::ranges::any_of(std::array{"decimal.Decimal", "fractions.Fraction", "datetime.date",
-                                      "datetime.datetime", "datetime.timedelta"},
-                           inherits)) {
-    return {};
-  }
-  const py::tuple plain = object.attr("__reduce_ex__")(kPickleProtocol);
-  return py::make_tuple(plain[0], plain[1], object.attr("__dict__"));
-}
-
-// For the objects that pickle would refuse, or would bring back changed. Null for the others.
-py::object faithful_recipe(py::handle object) {
-  PyObject* const raw = object.ptr();
-  const std::string_view type = Py_TYPE(raw)->tp_name;
-  if (PyDictKeys_Check(raw) || PyDictValues_Check(raw) || PyDictItems_Check(raw)) {
-    return view_recipe(object);
-  }
-  // Every client has these classes.
-  if (is_table_record(object)) {
-    return py::make_tuple(library_object("types.SimpleNamespace"), py::tuple(),
-                          fields_of_record(object));
-  }
-  if (py::type::handle_of(object).is(record_dict_type())) {
-    return py::make_tuple(scanned_record_class(), py::tuple(), py::none(), py::none(),
-                          py::iter(checked(PyDict_Items(raw))));
-  }
-  if (type == "datetime.IsoCalendarDate") {
-    const py::object date = library_object("datetime.date");
-    return py::make_tuple(date.attr("isocalendar"),
-                          py::make_tuple(date.attr("fromisocalendar")(*object)));
-  }
-  // Its own recipe leaves out the scope.
-  if (type == "IPv6Address" && library_name(py::type::handle_of(object))) {
-    return py::make_tuple(py::type::of(object), py::make_tuple(py::str(object)));
-  }
-  // Its own recipe names a function that a guard may have replaced.
-  if (type == "re.Pattern")
-    return recipe("re.compile", object.attr("pattern"), object.attr("flags"));
-  // Older protocols leave out `fold`.
-  if (type == "datetime.datetime" || type == "datetime.time") {
-    return object.attr("__reduce_ex__")(kPickleProtocol);
-  }
-  return Py_TYPE(raw)->tp_dictoffset != 0 && !PyType_Check(raw) ? subclass_recipe(object)
-                                                                : py::object();
-}
-
-// Whether a call gives the same whenever it is made, and changes nothing: the function uses no
-// variable that holds state, except to read a plain container.
-bool is_constant_factory(py::handle function, int depth = 0) {
-  const py::object used = library_object("inspect.getclosurevars")(function);
-  const py::object code = function.attr("__code__");
-  bool only_reads = true;
-  for (const py::handle step : library_object("dis.get_instructions")(code)) {
-    const std::string operation = text_of(step.attr("opname"));
-    if (among(operation, {"STORE_DEREF", "STORE_GLOBAL", "STORE_ATTR"})) return false;
-    if (among(operation, {"STORE_SUBSCR", "DELETE_SUBSCR", "STORE_FAST"})) only_reads = false;
-    if (among(operation, {"LOAD_ATTR", "LOAD_METHOD"})) {
-      only_reads &= among(text_of(step.attr("argval")),
-                          {"copy", "deepcopy", "fromkeys", "get", "items", "keys", "values"});
-    }
-  }
-  const auto is_fixed = [&](py::handle value) {
-    if (PyList_CheckExact(value.ptr()) || PyDict_CheckExact(value.ptr()) ||
-        PySet_CheckExact(value.ptr()))
-      return only_reads && depth == 0;
-    if (PyFunction_Check(value.ptr()) && !library_name(value))
-      return depth < kMaxFactoryDepth && is_constant_factory(value, depth + 1);
-    if (PyModule_Check(value.ptr())) return text_of(value.attr("__name__")) != "random";
-    return PyType_Check(value.ptr()) || PyTuple_Check(value.ptr()) || library_name(value) ||
-           (Py_TYPE(value.ptr())->tp_hash != PyBaseObject_Type.tp_hash &&
-            Py_TYPE(value.ptr())->tp_hash != PyObject_HashNotImplemented);
-  };
-  return std::ranges::all_of(std::array{"nonlocals", "globals"}, [&](const char* part) {
-    const py::list values = used.attr(part).attr("values")();
-    return std::all_of(values.begin(), values.end(), is_fixed);
-  });
-}
-
-py::object factory_recipe(py::handle function) {
-  const bool takes_arguments = py::bool_(function.attr("__code__").attr("co_argcount"));
-  if (takes_arguments || is_constant_factory(function))
-    return recipe("functools.partial", library_object("copy.deepcopy"), function());
-  return recipe("functools.partial", py::handle(Py_NotImplemented), function.attr("__qualname__"));
-}
-
-// A client cannot import what was defined inside a function, so it gets the nearest thing.
-py::object stand_in(py::handle object) {
-  if (py::object faithful = faithful_recipe(object)) return faithful;
-  if (py::object name = name_in_client(object)) return name;
-  if (py::object original = recipe_of_original(object)) return original;
-  if (py::object laid_out = recipe_of_set_subclass(object)) return laid_out;
-  if (has_own_recipe(py::type::handle_of(object))) return from_support("recipe_for_result")(object);
-  if (const py::object describe = has_packages() ? from_support("package_recipe") : py::object()) {
-    if (py::object recipe = describe(object); !recipe.is_none()) return recipe;
-  }
-  // Almost always a defaultdict's factory.
-  if (PyFunction_Check(object.ptr()) && is_local(object)) return factory_recipe(object);
-  if (py::object local = recipe_of_local_class(object)) return local;
-  return py::reinterpret_borrow<py::object>(Py_NotImplemented);
-}
-
-py::object lenient_pickler(const py::cpp_function& reducer, const PersistentIds& ids,
-                           py::handle buffer, int protocol) {
-  const py::dict members("reducer_override"_a = reducer);
+py::object make_pickler(const Returner& returner, const PersistentIds& ids, py::handle buffer,
+                        int protocol) {
+  const py::dict members("reducer_override"_a = returner.reducer());
   if (const py::object hook = ids.hook()) members["persistent_id"] = hook;
   return library_object("builtins.type")(
       "Pickler", py::make_tuple(library_object("pickle.Pickler")), members)(buffer, protocol);
@@ -192,6 +36,12 @@ py::object lenient_pickler(const py::cpp_function& reducer, const PersistentIds&
 // Call it while `error` is being handled.
 [[noreturn]] void refuse_result(const py::error_already_set& error) {
   if (error.matches(PyExc_MemoryError)) throw;
+  if (text_of(error.type().attr("__name__")) == "NoRow") {
+    throw Error(ErrorCode::kRefused,
+                "the job's result holds {}, which the client does not rebuild; return plain data, "
+                "arrays, frames, or objects of the job's own classes",
+                text_of(error.value()));
+  }
   throw Error(ErrorCode::kInvalidInput,
               "the job's result cannot be sent back: {}; return plain data, or instances of "
               "classes that are defined outside any function",
@@ -205,7 +55,8 @@ Bytes pickled(py::handle value) {
   for ([[maybe_unused]] const py::handle attempt : attempts) {
     buffer = library_object("io.BytesIO")();
     const PersistentIds ids;
-    lenient_pickler(py::cpp_function(stand_in), ids, buffer, kPickleProtocol).attr("dump")(value);
+    const Returner returner;
+    returner.dump(make_pickler(returner, ids, buffer, kPickleProtocol), value);
   }
   return buffer.attr("getvalue")().cast<Bytes>();
 }
@@ -213,6 +64,18 @@ Bytes pickled(py::handle value) {
 bool is_json_scalar(py::handle value) {
   PyObject* const raw = value.ptr();
   return value.is_none() || PyLong_Check(raw) || PyFloat_Check(raw) || PyUnicode_Check(raw);
+}
+
+// Those in its slots too. Null if it has no place for any.
+py::object attributes_with_slots(py::handle object) {
+  const py::list slots = library_object("copyreg._slotnames")(py::type::handle_of(object));
+  if (slots.empty()) return py::getattr(object, "__dict__", py::handle());
+  py::dict attributes;
+  for (const py::handle name : slots) {
+    if (py::hasattr(object, name)) attributes[name] = object.attr(name);
+  }
+  attributes.attr("update")(py::getattr(object, "__dict__", py::dict()));
+  return attributes;
 }
 
 // A copy of `value` that holds only what JSON has.
@@ -323,24 +186,19 @@ Bytes encode_result(py::handle value, ResultFormat format) {
   }
 }
 
-PartPickler::PartPickler() : buffer_(library_object("io.BytesIO")()) {
-  const py::cpp_function reducer([made_class = made_class_](py::handle object) {
-    py::object recipe = stand_in(object);
-    *made_class = *made_class || (PyType_Check(object.ptr()) && PyTuple_Check(recipe.ptr()));
-    return recipe;
-  });
-  pickler_ = lenient_pickler(reducer, ids_, buffer_, kLastProtocolWithNamedMemo);
-}
+PartPickler::PartPickler()
+    : buffer_(library_object("io.BytesIO")()),
+      pickler_(make_pickler(returner_, ids_, buffer_, kLastProtocolWithNamedMemo)) {}
 
 Bytes PartPickler::dump(py::handle value) {
   ids_.leave_unnamed(value);
   try {
-    pickler_.attr("dump")(value);
+    returner_.dump(pickler_, value);
   } catch (const py::error_already_set& error) {
     refuse_result(error);
   }
   // The memo keeps every object alive, but without it the client would make a class twice.
-  if (!*made_class_) pickler_.attr("clear_memo")();
+  if (!returner_.has_made_class()) pickler_.attr("clear_memo")();
   ids_.forget();
   auto bytes = buffer_.attr("getvalue")().cast<Bytes>();
   buffer_.attr("seek")(0);

@@ -3,12 +3,12 @@
 
 #include <pybind11/pybind11.h>
 
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/job.h"
 #include "driver/result/identities.h"
+#include "driver/result/returner.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -31,7 +31,7 @@ class PartPickler {
   Bytes dump(py::handle value);
 
  private:
-  std::shared_ptr<bool> made_class_ = std::make_shared<bool>();
+  Returner returner_;
   PersistentIds ids_;
   py::object buffer_;
   py::object pickler_;

@@ -6,8 +6,6 @@
 #include "base/size_cap.h"
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
-#include "driver/result/identities.h"
-#include "driver/result/local_classes.h"
 #include "driver/result/pickle_opcodes.h"
 
 namespace chunkwise {
@@ -32,29 +30,11 @@ void find_records(const Value& value, std::vector<const Value*>& records) {
 
 }  // namespace
 
-bool pickles_plainly(py::handle type) {
-  if (has_computed_field(type) || has_own_recipe(type)) return false;
-  const py::handle object = reinterpret_cast<PyObject*>(&PyBaseObject_Type);
-  const bool has_own_way = std::ranges::any_of(
-      std::array{"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__",
-                 "__getnewargs_ex__"},
-      [&](const char* name) {
-        return !py::getattr(type, name, py::none()).is(py::getattr(object, name, py::none()));
-      });
-  return !has_own_way && (is_named_tuple(type) ||
-                          !(py::hasattr(type, "__slots__") || py::hasattr(type, "__getnewargs__")));
-}
-
 bool ValuePickler::writes(const Type& type, std::span<const py::object> classes) {
   return !has_shape(type, [&](const Shape& shape) {
     if (shape.kind == Kind::kObject) {
       const py::object& maker = classes[shape.number];
-      const auto is_lacking = [&](const std::string& field) {
-        return std::ranges::count(shape.names, field) == 0;
-      };
-      return second_table_of(maker) == nullptr &&
-             (!pickles_plainly(maker) ||
-              std::ranges::any_of(fields_in_local_class(maker), is_lacking));
+      return second_table_of(maker) == nullptr && !Returner().is_bare(maker);
     }
     return shape.kind == Kind::kDefaultDict || shape.kind > Kind::kObject;
   });
@@ -62,16 +42,19 @@ bool ValuePickler::writes(const Type& type, std::span<const py::object> classes)
 
 ValuePickler::ValuePickler(Bytes& out, PartPickler& pickler, std::span<const py::object> classes,
                            const RecordClass& records)
-    : out_(out), records_(records) {
+    : out_(out), records_(records), classes_(classes) {
   std::vector<py::object> constants;
   for (const char* name : {"decimal.Decimal", "datetime.datetime", "datetime.timezone.utc",
-                           "datetime.date", "datetime.timedelta", "types.SimpleNamespace",
-                           "collections.Counter", "collections.OrderedDict", "collections.deque"}) {
+                           "datetime.date", "datetime.timedelta", "collections.Counter",
+                           "collections.OrderedDict", "collections.deque"}) {
     constants.push_back(library_object(name));
   }
+  constants.push_back(record_class());
+  constants.push_back(state_of_records(records.schema()));
   for (const py::object& type : classes) {
-    const bool is_record = second_table_of(type) != nullptr;
-    constants.push_back(is_record ? constants[kNamespace] : type ? type : py::none());
+    // The place of a second table's class has the state of its records.
+    const Schema* const second = second_table_of(type);
+    constants.push_back(second != nullptr ? state_of_records(*second) : type ? type : py::none());
     is_named_tuple_.push_back(type && is_named_tuple(type));
   }
   for (const Column& column : records.schema().columns) {
@@ -198,7 +181,25 @@ void ValuePickler::write_items(std::span<const Value> items, char closing) {
   out_ += closing;
 }
 
+void ValuePickler::begin_record() {
+  recall(kRecord);
+  out_ += {kEmptyTuple, kNewObject, kMark};
+}
+
+void ValuePickler::end_record(py::handle type) {
+  if (!are_records_dicts_) return void(out_ += {kDict, kBuild});
+  out_ += kSetItems;
+  const auto own = std::ranges::find(classes_, type.ptr(), [](auto& each) { return each.ptr(); });
+  recall(type ? kClasses + (own - classes_.begin()) : kRecordState);
+  out_ += kBuild;
+}
+
 void ValuePickler::write_object(const Value& object) {
+  if (const py::object& type = classes_[object.number()]; second_table_of(type) != nullptr) {
+    begin_record();
+    std::ranges::for_each(object.items(), [&](const Value& item) { write(item); });
+    return end_record(type);
+  }
   recall(kClasses + object.number());
   if (!is_named_tuple_[object.number()]) {
     out_ += {kEmptyTuple, kNewObject};
@@ -214,8 +215,7 @@ void ValuePickler::write_object(const Value& object) {
 }
 
 void ValuePickler::write_record(const Value& record) {
-  recall(kNamespace);
-  out_ += {kEmptyTuple, kNewObject, kMark};
+  begin_record();
   for (ColumnIndex column = 0; column < column_names_.size(); ++column) {
     recall(column_names_[column]);
     if (const Value& known = record.items()[column]; known.bound()) {
@@ -228,7 +228,7 @@ void ValuePickler::write_record(const Value& record) {
     text != nullptr&& type == ColumnType::kStr ? write_str(*text)
                                                : write(Value::of_field(type, field));
   }
-  out_ += {kDict, kBuild};
+  end_record({});
   ++next_record_;
 }
 

@@ -15,10 +15,6 @@ namespace chunkwise {
 // The first of a result's texts up to this length are written once: they most often come again.
 inline constexpr int kLongestSharedText = 32;
 
-// Whether the class's instances are rebuilt from their attributes alone, given that these include
-// its fields_in_local_class.
-bool pickles_plainly(py::handle type);
-
 class ValuePickler {
  public:
   // The first places of the memo. The job's classes follow them.
@@ -28,17 +24,19 @@ class ValuePickler {
     kUtc,
     kDate,
     kTimedelta,
-    kNamespace,
     kCounter,
     kOrderedDict,
     kDeque,
+    kRecord,
+    kRecordState,
     kClasses
   };
 
   // Whether it can write every value of `type`, whose objects are of these `classes`.
   static bool writes(const Type& type, std::span<const py::object> classes);
 
-  // Appends opcodes that leave the stack as it was. `pickler` must write nothing afterwards.
+  // Appends opcodes that leave the stack as it was. `pickler` must write nothing afterwards, and
+  // `classes` must outlive this.
   ValuePickler(Bytes& out, PartPickler& pickler, std::span<const py::object> classes,
                const RecordClass& records);
 
@@ -46,6 +44,10 @@ class ValuePickler {
   void prepare(std::span<const Value> values);
   void write(const Value& value);
   void write_str(std::string_view text);
+
+  // A record is these two around its columns' names and values. `type` is null for the job's table.
+  void begin_record();
+  void end_record(py::handle type);
 
   // Puts what was last written in the memo, and returns its place.
   uint32_t remember();
@@ -65,7 +67,9 @@ class ValuePickler {
 
   Bytes& out_;
   const RecordClass& records_;
+  std::span<const py::object> classes_;
   std::vector<bool> is_named_tuple_;  // By class.
+  bool are_records_dicts_ = has_record_class();
   uint32_t next_place_ = 0;
   absl::flat_hash_map<std::string, uint32_t> texts_;
   std::vector<uint32_t> column_names_;  // Their places.

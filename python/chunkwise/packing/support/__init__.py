@@ -13,6 +13,7 @@ from . import (
     checking,
     describing,
     hashes,
+    local_definitions,
     members,
     messages,
     modules,
@@ -23,7 +24,10 @@ from . import (
     originals,
     rebuilding,
     recipes,
+    returning,
+    rows,
     stand_ins,
+    tracebacks,
 )
 
 _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
@@ -31,8 +35,8 @@ _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
 
 @functools.cache
 def support_text(has_foreign: bool) -> str:
-    parts = [members, hashes, recipes, describing, rebuilding, messages, modules, originals]
-    parts += [checking] + [stand_ins] * has_foreign
+    parts = [members, rows, hashes, tracebacks, recipes, describing, rebuilding, messages, modules]
+    parts += [originals, local_definitions, returning, checking] + [stand_ins] * has_foreign
     return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import decimal
+import functools
 import io
 import json
 import sys
@@ -16,12 +17,11 @@ from .modules import list_as, mark_unsent, refusing
 from .of_packages import compare_packages
 from .originals import Originals, watch_originals
 from .rebuilding import plain_of, return_hooks, take_hooks
-from .recipes import mended_recipe, needs_mending, needs_recipe, own_recipe
+from .returning import KEEPS_A_HASH, SentJob
+from .rows import returnable_modules
 
-KEEPS_A_HASH = "keeps a hash that is another in the cluster; work it out in __hash__"
 hashes_texts_alike = False
-classes_with_recipes: dict[int, type] = {}  # By id. The driver asks `recipe_for_result` for these.
-_recipes: dict[int, Any] = {}  # What gives them, by the same ids.
+sent_job: SentJob | None = None  # The driver hands it to the `Returner`.
 _lost_hashes = LostHashes([])
 
 
@@ -39,7 +39,7 @@ def prepare(text: str) -> dict[str, Any]:
 
 
 def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str | None:
-    global _lost_hashes
+    global _lost_hashes, sent_job
     if expected.get("packages") and (change := compare_packages(*expected["packages"])):
         return change
     if expected["context"]:  # Only in the driver, as a worker is given the context of each pass.
@@ -50,10 +50,6 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
         if labels["__module__"] in expected["modules"]:  # A result can name it there.
             vars(sys.modules[labels["__module__"]])[expected["names"][number]] = definition
     _lost_hashes = LostHashes(definitions)
-    for kind in (each for each in definitions if isinstance(each, type)):
-        if (is_own := needs_recipe(kind)) or needs_mending(kind, _lost_hashes.may_be_in(kind)):
-            classes_with_recipes[id(kind)] = kind
-            _recipes[id(kind)] = own_recipe if is_own else mended_recipe
     for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
         type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
     for unsent in expected["unsent"].items():
@@ -66,13 +62,17 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
             if description.summary(again) != result:
                 name = cached.__qualname__
                 return f"{name} has cached a result that it no longer gives; use cache_clear()"
-    variables = [(name, _find(module, name)) for module, name in expected["variables"]]
+    variables = _variables(expected)
     description = describe(definitions, variables, parameters, plain=plain_of)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
         _refuse_use_of_hashes(description, expected["lost_hashes"])
         sent = Originals(description, expected["digest"])
-        watch_originals(sent, set(expected["returnable"]))
+        watch_originals(sent, returnable_modules())
+        is_unchanged = functools.partial(_is_unchanged, expected, definitions, _sizes(variables))
+        sent_job = SentJob(
+            definitions, expected["names"], _lost_hashes, hashes_texts_alike, is_unchanged
+        )
         for listing in expected["listings"].items():
             list_as(*listing)
         return None
@@ -104,21 +104,22 @@ def _refusing_hash(kind: Any) -> Any:
     return refusing("chunkwise.refuse", use)
 
 
-def recipe_for_result(value: Any) -> Any:
-    recipe = _recipes[id(type(value))](value)
-    if not hashes_texts_alike:
-        lost = _lost_hashes.places_in(value).values()
-        if any(_carries(recipe, each) for each in lost) or _lost_hashes.is_out_of_reach(value):
-            raise TypeError(f"a {type(value).__name__} {KEEPS_A_HASH}")
-    return recipe
+def _variables(expected: dict[str, Any]) -> list[tuple[str, Any]]:
+    return [(name, _find(module, name)) for module, name in expected["variables"]]
 
 
-def _carries(part: Any, number: int, depth: int = 7) -> bool:
-    """A class's own recipe may leave its hash out."""
-    if type(part) not in (tuple, list, dict) or depth == 0:
-        return part is number
-    held = part.values() if type(part) is dict else part
-    return any(_carries(each, number, depth - 1) for each in held)
+def _sizes(variables: list[tuple[str, Any]]) -> list[Any]:
+    return [len(v) if type(v) in (dict, list, set) else type(v) for _, v in variables]
+
+
+def _is_unchanged(expected: dict[str, Any], definitions: list[Any], sizes: list[Any]) -> bool:
+    """Whether the job has left its modules and classes as the client has them."""
+    if expected["lost_hashes"] or _sizes(variables := _variables(expected)) != sizes:
+        return False
+    with contextlib.suppress(TypeError):  # It holds a collection that is still in the cluster.
+        facts = describe(definitions, variables, {}, plain=plain_of).facts
+        return bool(facts.items() <= expected["facts"].items())
+    return False
 
 
 def _find(module: str, expression: str) -> Any:

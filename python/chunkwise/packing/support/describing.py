@@ -22,6 +22,7 @@ from .members import (
     attributes_of_member,
     base_in_package,
     fields_of,
+    is_named_tuple,
     is_wrapper,
     members_of,
     own_members,
@@ -109,7 +110,7 @@ class Description:
             return
         made = [name for name in _GENERATED if name in vars(kind) and name not in members]
         self.add(f"the generated methods of {title}", made)
-        if "_fields" in vars(kind) and issubclass(kind, tuple):
+        if is_named_tuple(kind):
             self.add(
                 f"the fields of {title}",
                 (vars(kind)["_fields"], kind.__new__.__defaults__ or ()),
@@ -162,6 +163,8 @@ class Description:
             self._seen[id(value)] = len(self._seen), value
         elif (changes and not isinstance(value, tuple)) or kind in _LIBRARY_CONTAINERS:
             self._unnumbered.append(value)
+        elif kind.__module__ == "zoneinfo" and "no_cache" in repr(value):
+            self._unnumbered.append(value)
         text = f"{self._text(kind, False) if is_own else kind.__name__}"
         text += f"({self._contents(value, numbered)})"
         # The library's own objects are trusted to pickle whole, apart from added attributes.
@@ -213,13 +216,19 @@ class Description:
             return self._items(list(value.args), False)
         for base, fields in _TIME_FIELDS.items():
             if isinstance(value, base):
-                return ascii([getattr(base, name).__get__(value) for name in fields.split()])
+                text = ascii([getattr(base, name).__get__(value) for name in fields.split()])
+                zone = base.tzinfo.__get__(value) if hasattr(base, "tzinfo") else None
+                return text + self._zone(zone, numbered)
         if isinstance(value, bytes):
             return bytes.__repr__(value)
         for base in int, float, complex, decimal.Decimal:
             if isinstance(value, base):
                 return str(base.__repr__(value))
         return ascii(str.__str__(value)) if isinstance(value, str) else ""
+
+    def _zone(self, zone: Any, numbered: bool) -> str:
+        is_known = id(type(zone)) in self._definitions or type(zone).__module__ == "zoneinfo"
+        return self._text(zone, numbered) if is_known else ""
 
     def _items(self, values: list[Any], numbered: bool) -> str:
         if _are_plain(values):

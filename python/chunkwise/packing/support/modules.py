@@ -9,6 +9,11 @@ from typing import Any
 # By module, the names that a result has for definitions. The driver looks here too.
 hidden_names: dict[str, dict[str, Any]] = {}
 _UNSENT = "chunkwise.unsent"
+_BINARY = "add sub mul matmul truediv floordiv mod divmod pow and or xor lshift rshift".split()
+OPERATIONS = """getattribute setattr call bool len iter next reversed contains getitem setitem
+    delitem hash repr str bytes format eq ne lt le gt ge neg pos invert abs int float complex
+    index round trunc enter exit instancecheck subclasscheck""".split()
+OPERATIONS += [*_BINARY, *(f"r{name}" for name in _BINARY)]
 
 
 @functools.cache
@@ -30,12 +35,7 @@ def refusing(*event: str) -> Any:
             return type(given[0])  # pandas asks whether a column's namesake is a class.
         sys.audit(*event)
 
-    binary = "add sub mul matmul truediv floordiv mod divmod pow and or xor lshift rshift".split()
-    others = """getattribute setattr call bool len iter next reversed contains getitem setitem
-        delitem hash repr str bytes format eq ne lt le gt ge neg pos invert abs int float complex
-        index round trunc enter exit instancecheck subclasscheck""".split()
-    operations = [*others, *binary, *(f"r{name}" for name in binary)]
-    return type("<unsent>", (), {f"__{name}__": refuse for name in operations})()
+    return type("<unsent>", (), {f"__{name}__": refuse for name in OPERATIONS})()
 
 
 def _is_reading(frame: types.FrameType) -> bool:

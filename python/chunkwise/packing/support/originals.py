@@ -4,6 +4,7 @@ the layout of its sets. The driver's pickler uses this. The client has its own `
 """
 
 import contextlib
+import datetime
 import functools
 import hashlib
 import sys
@@ -52,6 +53,13 @@ class LaidOutSet:
 def is_individual(kind: Any) -> bool:
     """Whether only identity tells its objects apart, so that a copy would be another key."""
     return kind.__hash__ is object.__hash__ and kind.__new__ is object.__new__
+
+
+def _is_own_zone(value: Any) -> bool:
+    """Two times are subtracted by their clocks if they have the very same zone, and else in UTC."""
+    if not issubclass(kind := type(value), datetime.tzinfo) or kind is datetime.timezone:
+        return False
+    return kind.__module__ != "zoneinfo" or "no_cache" in repr(value)
 
 
 def _home_of(value: Any) -> str:
@@ -130,14 +138,14 @@ class Originals:
         self._states: dict[int, tuple[Any, str, set[int]]] = {}
         met = [each for _, each in sent._seen.values()] + sent._unnumbered
         kinds = set(filter(is_individual, set(map(type, met))))
-        if not kinds:
+        waiting = [id(each) for each in met if type(each) in kinds or _is_own_zone(each)]
+        if not waiting:
             return
         compared, rest = len(sent._seen), hashlib.blake2b(digest.encode(), digest_size=6)
         for each in sent._unnumbered:  # It grows meanwhile.
             if id(each) not in sent._seen:
                 rest.update(sent.summary(each, True).encode())
                 sent._seen.setdefault(id(each), (len(sent._seen), each))
-        waiting = [id(each) for each in met if type(each) in kinds]
         for identity in waiting:
             if identity not in self._states:
                 number, value = sent._seen[identity]

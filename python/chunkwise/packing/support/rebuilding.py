@@ -40,6 +40,12 @@ def read_dict(keys: str, values: str) -> dict[Any, Any]:
     return dict(zip(read_list(keys), read_list(values)))
 
 
+def filled(value: Any, fill: Callable[[Any, Any], Any], state: Any) -> Any:
+    if state is not None:
+        fill(value, state)
+    return value
+
+
 def with_dict(value: Any, attributes: dict[str, Any]) -> Any:
     object.__setattr__(value, "__dict__", attributes)
     return value

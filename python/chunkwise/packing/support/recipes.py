@@ -12,6 +12,7 @@ import copyreg
 import datetime
 import decimal
 import enum
+import functools
 import sys
 import types
 import weakref
@@ -19,14 +20,16 @@ from typing import Any
 
 from .hashes import keeps_hash, kept_hashes, renew_hashes
 from .members import dict_of, is_generated, is_wrapper, own_members, set_state, slots_of
+from .rows import IMMUTABLE_TYPE, give_state
+from .tracebacks import frames_of, traceback_with
 
-_IMMUTABLE_TYPE = 1 << 8
 _VALUES = int, float, complex, str, bytes, tuple
 _REDUCED = decimal.Decimal, datetime.date, datetime.timedelta
 _CLOCKS = datetime.datetime, datetime.time
 _DICTS = dict, collections.OrderedDict, collections.defaultdict
 _FILLED = list, set, bytearray, collections.deque
-_OTHERS = object, frozenset, array.array, types.SimpleNamespace
+_OTHERS = object, frozenset, array.array, datetime.tzinfo, types.SimpleNamespace
+LINKS = "__cause__", "__context__"  # Of an exception.
 # The classes that these write in Python keep all their state in attributes.
 _OPEN_MODULES = frozenset(
     """abc array builtins collections collections.abc datetime decimal fractions ipaddress numbers
@@ -42,16 +45,17 @@ _NOT_FOR_PICKLE = frozenset(
 
 def _is_of_library(kind: type) -> bool:
     """A module of the analyst's may hide one of the library, so only the known ones count."""
-    return kind.__module__ in _OPEN_MODULES or bool(kind.__flags__ & _IMMUTABLE_TYPE)
+    return kind.__module__ in _OPEN_MODULES or bool(kind.__flags__ & IMMUTABLE_TYPE)
 
 
-def _built_in_base(kind: Any) -> Any:
+def built_in_base(kind: Any) -> Any:
     """The one whose layout its objects have."""
-    return kind if kind.__flags__ & _IMMUTABLE_TYPE else _built_in_base(kind.__base__)
+    return kind if kind.__flags__ & IMMUTABLE_TYPE else built_in_base(kind.__base__)
 
 
-def _own_names(kind: type) -> set[str]:
-    own = [vars(base) for base in kind.__mro__ if not _is_of_library(base)]
+def _own_names(kind: type, with_bases: bool = True) -> set[str]:
+    bases = kind.__mro__ if with_bases else [kind]
+    own = [vars(base) for base in bases if not _is_of_library(base)]
     return {name for members in own for name in members if not is_generated(members[name])}
 
 
@@ -62,37 +66,64 @@ def _is_built_by_library(base: type) -> bool:
     return is_standard and not vars(base).keys().isdisjoint(builders)
 
 
-def _allows_recipe(kind: Any) -> bool:
-    """A class with a recipe of its own keeps that."""
-    others = [base for base in kind.__mro__ if base.__module__ not in _OPEN_MODULES]
+def is_open(kind: Any) -> bool:
+    """Whether its objects are just their attributes, and what `own_recipe` takes of their base."""
+    base = built_in_base(kind)
+    if issubclass(base, BaseException):
+        return True
+    others = [each for each in kind.__mro__ if each.__module__ not in _OPEN_MODULES]
     if not others or any(map(_is_built_by_library, others)):
         return False
-    base, names = _built_in_base(kind), _own_names(kind)
-    is_error = issubclass(base, BaseException) and not issubclass(kind, BaseExceptionGroup)
-    is_known = is_error or base in (*_VALUES, *_REDUCED, *_CLOCKS, *_DICTS, *_FILLED, *_OTHERS)
-    return is_known and names.isdisjoint(_OWN_RECIPE) and kind not in copyreg.dispatch_table
+    return base in (*_VALUES, *_REDUCED, *_CLOCKS, *_DICTS, *_FILLED, *_OTHERS)
+
+
+def _allows_recipe(kind: Any) -> bool:
+    """A class with a recipe of its own keeps that."""
+    if not is_open(kind) or kind in copyreg.dispatch_table:
+        return False
+    own = (base for base in kind.__mro__ if not _is_built_by_library(base))
+    return all(_own_names(base, False).isdisjoint(_OWN_RECIPE) for base in own)
 
 
 def extends_built_in(kind: Any) -> bool:
     """Whether `own_recipe` can stand for its base's, which may leave attributes out."""
-    return _built_in_base(kind) is not object and _allows_recipe(kind)
+    return built_in_base(kind) is not object and _allows_recipe(kind)
 
 
 def needs_recipe(kind: Any) -> bool:
     """Whether pickle could change its objects."""
-    if not _allows_recipe(kind):
+    if not _allows_recipe(kind) or issubclass(kind, enum.Enum):
         return False
-    base, names = _built_in_base(kind), _own_names(kind)
+    base, names = built_in_base(kind), _own_names(kind)
     if base is not object and keeps_hash(kind) or not names.isdisjoint(_ACCESS):
         return True
-    if base is object and kind.__reduce__ is object.__reduce__:
-        return _has_defaults_in_new(kind)
+    # Those of the library leave out slots, or all attributes.
+    if base not in (set, frozenset) and kind.__reduce__ is not object.__reduce__:
+        return True
+    if base in (array.array, bytearray) or hides_a_slot(kind):
+        return True
+    if base in (set, frozenset) and kind.__init__ is not base.__init__:  # Pickle calls it.
+        return True
+    if base is object:
+        return _new_takes_arguments(kind)
     inherited = {name for each in kind.__mro__ if _is_of_library(each) for name in vars(each)}
     return bool(names & inherited - _NOT_FOR_PICKLE) or "__call__" in _own_names(type(kind))
 
 
-def _has_defaults_in_new(kind: type) -> bool:
-    return bool(getattr(kind.__new__, "__defaults__", None))
+def hides_a_slot(kind: type) -> bool:
+    """Pickle reads and sets slots by their names, which a property may have taken."""
+    return any(
+        next(vars(each)[name] for each in kind.__mro__ if name in vars(each)) is not slot
+        for base in kind.__mro__
+        if vars(base).get("__slots__")
+        for name, slot in vars(base).items()
+        if isinstance(slot, types.MemberDescriptorType)
+    )
+
+
+def _new_takes_arguments(kind: type) -> bool:
+    code = getattr(kind.__new__, "__code__", None)
+    return code is not None and code.co_argcount + code.co_kwonlyargcount > 1
 
 
 def _arguments_of_new(value: Any, base: Any) -> Any:
@@ -102,6 +133,8 @@ def _arguments_of_new(value: Any, base: Any) -> Any:
         return base.__reduce__(value)[1]
     if base in _CLOCKS:
         return base.__reduce_ex__(value, 4)[1]
+    if base is BaseExceptionGroup:
+        return base.message.__get__(value), base.exceptions.__get__(value)
     if base is array.array:
         return base.typecode.__get__(value), base.tobytes(value)
     return (list(base.__iter__(value)),) if base is frozenset else ()
@@ -113,13 +146,25 @@ def _items_beneath(value: Any, base: Any) -> list[Any]:
     return list(base.__iter__(value)) if base in _FILLED else []
 
 
+@functools.lru_cache(maxsize=256)
+def _field_names(base: Any) -> list[str]:
+    if not issubclass(base, BaseException):
+        return [name for name in ("default_factory", "maxlen") if hasattr(base, name)]
+    slots = [n for n in dir(base) if isinstance(getattr(base, n), types.MemberDescriptorType)]
+    slots += ["characters_written"] * issubclass(base, OSError)
+    # To set a cause sets `__suppress_context__`, so the links go first.
+    return [*LINKS, "args", *(["__suppress_context__"] if base is BaseExceptionGroup else slots)]
+
+
 def _built_in_fields(value: Any, base: Any) -> dict[str, Any]:
-    names = ["default_factory", "maxlen"]
-    if issubclass(base, BaseException):
-        slots = (n for n in dir(base) if isinstance(getattr(base, n), types.MemberDescriptorType))
-        names = ["args", *(name for name in slots if name != "obj")]  # Pickle leaves that out too.
-    fields = {name: getattr(base, name).__get__(value) for name in names if hasattr(base, name)}
-    return {name: field for name, field in fields.items() if field is not None}
+    fields = {}
+    for name in _field_names(base):
+        try:
+            if (field := getattr(base, name).__get__(value)) is not None:
+                fields[name] = field
+        except AttributeError:
+            continue
+    return fields
 
 
 def _is_interned(value: Any, arguments: tuple[Any, ...]) -> bool:
@@ -140,16 +185,18 @@ def _is_interned(value: Any, arguments: tuple[Any, ...]) -> bool:
     return False
 
 
-def own_recipe(value: Any) -> tuple[Any, ...]:
-    """In pickle's form, for an object whose class `needs_recipe`."""
+def own_recipe(value: Any, asks_hooks: bool = True) -> tuple[Any, ...]:
+    """In pickle's form, for an object whose class `is_open`."""
     kind = type(value)
-    base = _built_in_base(kind)
+    base = built_in_base(kind)
     parts: dict[str, Any] = {
         "items": _items_beneath(value, base),
         "fields": _built_in_fields(value, base),
         "hashes": kept_hashes(value),
     }
-    hooks = kind.__getstate__, getattr(kind, "__setstate__", None)
+    if issubclass(base, BaseException):
+        parts["frames"] = frames_of(base.__traceback__.__get__(value))
+    hooks = (kind.__getstate__, getattr(kind, "__setstate__", None)) if asks_hooks else ()
     if any(isinstance(hook, types.FunctionType) and not is_generated(hook) for hook in hooks):
         parts["given"] = [] if (given := value.__getstate__()) is None else [given]
     elif kind.__dictoffset__ and dict_of(value) is value:
@@ -201,8 +248,8 @@ def mended_recipe(value: Any) -> Any:
         return recipe  # It nests less deeply.
     is_called, is_new = maker is kind, maker is vars(copyreg)["__newobj__"]
     base = _library_base(kind)
-    if base and is_new and _built_in_base(kind) in (dict, list):
-        parts["items"], items, pairs = _items_beneath(value, _built_in_base(kind)), None, None
+    if base and is_new and built_in_base(kind) in (dict, list):
+        parts["items"], items, pairs = _items_beneath(value, built_in_base(kind)), None, None
     if base and (is_called or is_new) and not _is_interned(value, arguments[is_new:]):
         maker, arguments = made_by_library, (kind, arguments[is_new:], is_called)
         if is_called or vars(object)["__getstate__"] is not base.__getstate__ is kind.__getstate__:
@@ -226,15 +273,15 @@ def made_by_library(kind: Any, arguments: tuple[Any, ...], is_called: bool) -> A
 def made_as(kind: Any, arguments: tuple[Any, ...], is_interned: bool = False) -> Any:
     if is_interned:
         return kind.__new__(kind, *arguments)
-    base = _built_in_base(kind)
-    if base is object and kind.__reduce__ is object.__reduce__ and not _has_defaults_in_new(kind):
+    base = built_in_base(kind)
+    if base is object and kind.__reduce__ is object.__reduce__ and not _new_takes_arguments(kind):
         return kind.__new__(kind)  # It may give the only object of its class.
     return base.__new__(kind, *arguments)
 
 
 def fill_as(value: Any, parts: dict[str, Any]) -> Any:
     base, items, fields = (
-        _built_in_base(type(value)),
+        built_in_base(type(value)),
         parts.get("items", ()),
         parts.get("fields", {}),
     )
@@ -242,9 +289,12 @@ def fill_as(value: Any, parts: dict[str, Any]) -> Any:
         base.__init__(value, items, **fields)
     else:
         for name, field in fields.items():
-            getattr(base, name).__set__(value, field)
+            if name in _field_names(base):  # Another release of Python may have others.
+                getattr(base, name).__set__(value, field)
         for entry in items:
             base.__setitem__(value, *entry)
+    if "frames" in parts:
+        BaseException.with_traceback(value, traceback_with(parts["frames"]))
     if "is_own_dict" in parts:
         object.__setattr__(value, "__dict__", value)
     return _fill_state(value, parts)
@@ -257,10 +307,7 @@ def fill_mended(value: Any, parts: dict[str, Any]) -> None:
 def _fill_state(value: Any, parts: dict[str, Any]) -> Any:
     set_state(value, [*parts.get("slots", ()), *parts.get("attributes", {}).items()])
     for given in parts.get("given", ()):
-        if hasattr(type(value), "__setstate__"):
-            value.__setstate__(given)
-        else:
-            for each in given if isinstance(given, tuple) else [given]:
-                set_state(value, (each or {}).items())
+        give_state(value, given)
+    set_state(value, parts.get("restored", ()))
     renew_hashes(value, parts.get("hashes", {}))
     return value

@@ -10,13 +10,14 @@ import collections
 import contextlib
 import copyreg
 import datetime
+import functools
 import gc
 import pickle
 import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from .members import is_generated, set_state, state_of
+from .members import set_state, state_of
 
 EVERY = "*"  # In place of the names of attributes: the recipe has them all.
 ROW_PROTOCOL = 4  # Older ones leave out a time's `fold`.
@@ -33,18 +34,12 @@ class NoRow(pickle.PicklingError):
 
 
 class Row(NamedTuple):
-    take: Callable[
-        [Any], Any
-    ] | None  # Gives a recipe. None or NotImplemented: its own is whole.
-    extras: Callable[
-        [Any], list[Any]
-    ] | None  # Gives the attributes that the recipe lacks.
+    take: Callable[[Any], Any] | None  # Gives a recipe. None or NotImplemented: its own is whole.
+    extras: Callable[[Any], list[Any]] | None  # Gives the attributes that the recipe lacks.
     returns: bool  # Whether a result may name the type. The client calls nothing else.
 
 
-_rows_by_name: dict[
-    str, dict[str, Row]
-] = {}  # And then by module, which may not be loaded yet.
+_rows_by_name: dict[str, dict[str, Row]] = {}  # And then by module, which may not be loaded yet.
 _families: list[tuple[Callable[[type], bool], Row]] = []
 _rows_by_type: dict[type, Row] = {}
 
@@ -71,23 +66,15 @@ def add_family(
     _families.append((is_member, Row(take, _all_but(named), False)))
 
 
-def _all_but(
-    named: str | Callable[[Any], list[Any]]
-) -> Callable[[Any], list[Any]] | None:
+def _all_but(named: str | Callable[[Any], list[Any]]) -> Callable[[Any], list[Any]] | None:
     if callable(named):
         return named
     names = frozenset(named.split())
-    return (
-        None
-        if named == EVERY
-        else lambda v: [e for e in state_of(v) if e[0] not in names]
-    )
+    return None if named == EVERY else lambda v: [e for e in state_of(v) if e[0] not in names]
 
 
 def _is_named(kind: type, module: str) -> bool:
-    if (
-        kind.__flags__ & IMMUTABLE_TYPE and kind.__module__ == module
-    ):  # It may not be exported.
+    if kind.__flags__ & IMMUTABLE_TYPE and kind.__module__ == module:  # It may not be exported.
         return True
     members = getattr(sys.modules.get(module), "__dict__", {})
     return members.get(kind.__name__) is kind and not _hides_library(module)
@@ -98,55 +85,43 @@ def row_of(kind: type) -> Row | None:
         return row
     by_name = _rows_by_name.get(kind.__name__, {}).items()
     row = next((row for module, row in by_name if _is_named(kind, module)), None)
-    if (
-        row := row or next((row for test, row in _families if test(kind)), None)
-    ) is None:
+    if (row := row or next((row for test, row in _families if test(kind)), None)) is None:
         return None
-    has_room = kind.__dictoffset__ or any(
-        vars(base).get("__slots__") for base in kind.__mro__
-    )
-    return _rows_by_type.setdefault(
-        kind, row if has_room else row._replace(extras=None)
-    )
+    has_room = kind.__dictoffset__ or any(vars(base).get("__slots__") for base in kind.__mro__)
+    return _rows_by_type.setdefault(kind, row if has_room else row._replace(extras=None))
 
 
 def _hides_library(module: str) -> bool:
     """Whether it is the analyst's own `calendar.py` or the like."""
-    if (
-        module.partition(".")[0] not in sys.stdlib_module_names
-        or module not in sys.modules
-    ):
+    if module.partition(".")[0] not in sys.stdlib_module_names or module not in sys.modules:
         return False
     spec = vars(sys.modules[module]).get("__spec__")
     origin = str(spec and spec.origin)
-    return not origin.startswith(
-        ("built-in", "frozen", sys.base_prefix, sys.base_exec_prefix)
-    )
+    return not origin.startswith(("built-in", "frozen", sys.base_prefix, sys.base_exec_prefix))
 
 
 def is_returnable(module: str, name: str) -> bool:
-    return any(
-        row.returns and module == home
-        for home, row in _rows_by_name.get(name, {}).items()
-    )
+    return any(row.returns and module == home for home, row in _rows_by_name.get(name, {}).items())
 
 
 def returnable_modules() -> set[str]:
-    return {
-        home
-        for rows in _rows_by_name.values()
-        for home, row in rows.items()
-        if row.returns
-    }
+    return {home for rows in _rows_by_name.values() for home, row in rows.items() if row.returns}
 
 
 def own_hooks(kind: type) -> set[str]:
     """The methods by which it tells pickle what its objects hold, other than a bare base's."""
     members = [vars(base) for base in kind.__mro__ if base not in _BARE_BASES]
-    found = (
-        (name, each[name]) for each in members for name in PICKLING_HOOKS & each.keys()
-    )
-    return {name for name, hook in found if not is_generated(hook)}
+    found = ((name, each[name]) for each in members for name in PICKLING_HOOKS & each.keys())
+    return {name for name, hook in found if not _leaves_nothing_out(kind, hook)}
+
+
+def _leaves_nothing_out(kind: Any, hook: Any) -> bool:
+    """For those that `namedtuple` and `dataclass` write."""
+    name = getattr(getattr(hook, "__code__", None), "co_qualname", "")
+    if name not in ("_dataclass_getstate", "_dataclass_setstate"):
+        return name == "namedtuple.<locals>.__getnewargs__"
+    slots = {slot for base in kind.__mro__ for slot in vars(base).get("__slots__", ())}
+    return not kind.__dictoffset__ and slots <= {"__weakref__", *kind.__dataclass_fields__}
 
 
 def is_plain_class(kind: type) -> bool:
@@ -172,9 +147,7 @@ def recipe_of(value: Any) -> Any:
         raise NoRow(f"a {kind.__module__}.{kind.__qualname__}")
     recipe = row.take(value) if row.take else NotImplemented
     if row.extras and (extras := row.extras(value)):
-        return with_extras(
-            own_pickle(value) if recipe is NotImplemented else recipe, extras
-        )
+        return with_extras(own_pickle(value) if recipe is NotImplemented else recipe, extras)
     return recipe
 
 
@@ -202,15 +175,10 @@ def fill_extras(value: Any, parts: tuple[Any, list[Any]]) -> Any:
     return value
 
 
-def mapping_of_view(view: Any) -> Any:
-    (mapping,) = gc.get_referents(view)
-    return mapping
-
-
 def _take_view(view: Any) -> Any:
     base, _, part = type(view).__name__.partition("_")
     method = getattr(dict if base == "dict" else collections.OrderedDict, part)
-    return method, (mapping_of_view(view),)
+    return method, tuple(gc.get_referents(view))
 
 
 def _take_week_date(day: Any) -> Any:
@@ -224,12 +192,26 @@ def _take_pattern(pattern: Any) -> Any:
     return sys.modules["re"].compile, (pattern.pattern, pattern.flags)
 
 
+def _take_property(member: Any) -> Any:
+    return property, (member.fget, member.fset, member.fdel, member.__doc__)
+
+
+def _take_cached(member: Any) -> Any:
+    return functools.cached_property, (member.func,), {"attrname": member.attrname}
+
+
+def _take_method(member: Any) -> Any:
+    return type(member), (member.__func__,)
+
+
 def _take_text(value: Any) -> Any:
     return type(value), (str(value),)
 
 
 _OF_ADDRESSES = """_ip _scope_id _prefixlen _version broadcast_address hostmask hosts netmask
     network network_address num_addresses"""
+
+_OF_FUNCTIONS = "__annotations__ __doc__ __module__ __name__ __qualname__ __wrapped__"
 
 # These come back in a result too.
 add_rows(
@@ -244,6 +226,8 @@ add_rows(
     _take_view,
     returns=True,
 )
+add_rows("builtins", "classmethod staticmethod", _take_method, _OF_FUNCTIONS, returns=True)
+add_rows("builtins", "property", _take_property, returns=True)
 add_rows("array", "array", returns=True)
 add_rows(
     "calendar",
@@ -258,6 +242,12 @@ add_rows(
     named=EVERY,
     returns=True,
 )
+add_rows(
+    "collections.abc",
+    """Callable Collection Container Hashable Iterable Iterator Mapping MutableMapping
+    MutableSequence MutableSet Sequence Set Sized""",
+    returns=True,
+)
 add_rows("datetime", "date timedelta timezone tzinfo", returns=True)
 add_rows(
     "datetime",
@@ -268,6 +258,13 @@ add_rows(
 add_rows("datetime", "IsoCalendarDate", _take_week_date, returns=True)
 add_rows("decimal", "Decimal DecimalTuple", returns=True)
 add_rows("fractions", "Fraction", named="_numerator _denominator", returns=True)
+add_rows(
+    "functools",
+    "cached_property",
+    _take_cached,
+    f"attrname func lock {_OF_FUNCTIONS}",
+    returns=True,
+)
 add_rows(
     "ipaddress",
     "IPv4Address IPv4Interface IPv4Network IPv6Interface IPv6Network",

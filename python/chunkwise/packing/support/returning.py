@@ -1,0 +1,499 @@
+"""Says how each object of a result is pickled: by the row of its type (rows.py), or, for a class of
+the job's, as its attributes and a base. Anything else refuses the result.
+
+Some parts are not what the job was asked for, such as the methods of a local class or the error
+that led to another. If one of those cannot come back, the client gets what refuses any use of it.
+"""
+
+import copy
+import copyreg
+import enum
+import functools
+import math
+import sys
+from collections.abc import Callable, Iterator
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from .hashes import LostHashes, keeps_hash, state_without_hashes
+from .local_definitions import (
+    fill_cell,
+    fill_function,
+    globals_named_by,
+    has_value_hash,
+    is_constant,
+    is_exported,
+    is_of_the_job,
+    local_cell,
+    local_function,
+    only_reads,
+    place_in,
+    places_of_codes,
+    recipe_of_class,
+    takes_no_arguments,
+)
+from .members import state_of
+from .originals import is_individual
+from .recipes import (
+    LINKS,
+    built_in_base,
+    fill_as,
+    fill_mended,
+    is_open,
+    mended_recipe,
+    needs_mending,
+    needs_recipe,
+    own_recipe,
+)
+from .rows import (
+    NoRow,
+    is_plain_class,
+    is_returnable,
+    own_hooks,
+    own_pickle,
+    recipe_of,
+    row_of,
+)
+
+KEEPS_A_HASH = "keeps a hash that is another in the cluster; work it out in __hash__"
+_SCALARS = frozenset([type(None), bool, bytes, float, int, str])
+_CONTAINERS = frozenset([dict, frozenset, list, set, tuple])
+_ROOM = 16 << 20  # For each such part, in bytes.
+_ROOM_OF_VIEWS = 1 << 20
+_OBJECT_BYTES = 64
+Way = Callable[[Any], Any]
+
+
+class SentJob(NamedTuple):
+    definitions: list[Any]
+    names: list[str]  # Theirs, for the client.
+    lost_hashes: LostHashes
+    hashes_texts_alike: bool
+    is_unchanged: Callable[[], bool]  # Whether its modules and classes still are the client's.
+
+
+def sent_definition() -> None:
+    pass
+
+
+def left_behind() -> None:
+    pass
+
+
+def view_alone() -> None:
+    pass
+
+
+class LeftBehind(NamedTuple):
+    what: str
+    role: str  # "error", "function" or "value".
+
+
+def _as_it_is(_value: Any) -> Any:
+    return NotImplemented
+
+
+def _is_standard_error(kind: type) -> bool:
+    is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names
+    return issubclass(kind, BaseException) and is_standard and not is_of_the_job(kind)
+
+
+def _has_own_hooks(kind: type) -> bool:
+    own = [base for base in kind.__mro__ if row_of(base) is None and not _is_standard_error(base)]
+    names = {name for base in own for name in vars(base)}
+    return not names.isdisjoint(own_hooks(kind)) or kind in copyreg.dispatch_table
+
+
+def _carries(part: Any, number: int, depth: int = 7) -> bool:
+    """A class's own recipe may leave its hash out."""
+    if type(part) not in (tuple, list, dict) or depth == 0:
+        return part is number
+    held = part.values() if type(part) is dict else part
+    return any(_carries(each, number, depth - 1) for each in held)
+
+
+class Returner:
+    """For one pickler. `of_driver` gives the recipe of what only the driver knows, such as a record
+    or what the client has sent, or else None."""
+
+    def __init__(self, of_driver: Way, sent: SentJob | None, has_source: bool) -> None:
+        self.has_made_class = False
+        self._of_driver, self._has_source = of_driver, has_source
+        self._sent = sent or SentJob([], [], LostHashes([]), False, bool)
+        self._defined = dict(zip(map(id, self._sent.definitions), self._sent.names))
+        self._ways: dict[type, Way] = {}
+        self._verdicts: dict[int, tuple[Any, bool]] = {}
+        self._places: dict[int, Any] = {}
+        self._reading: Any = _remembering(only_reads)
+
+    def recipe(self, value: Any) -> Any:
+        try:
+            way = self._ways[type(value)]
+        except KeyError:
+            way = self._ways[type(value)] = self._way_for(type(value))
+        return way(value)
+
+    def forget(self) -> None:
+        self._verdicts.clear()
+
+    def is_bare(self, kind: type) -> bool:
+        """Whether the client may make its objects by `__new__`, and put in their `__dict__`."""
+        if not is_plain_class(kind) or needs_recipe(kind) or self._computed_fields(kind):
+            return False
+        if self._is_local(kind) and (keeps_hash(kind) or _has_own_new(kind)):
+            return False
+        has_slots = hasattr(kind, "__slots__") and not issubclass(kind, tuple)
+        return not has_slots and not self._sent.lost_hashes.may_be_in(kind)
+
+    def _way_for(self, kind: type) -> Way:
+        if kind is LeftBehind:
+            return lambda part: (left_behind, tuple(part))
+        if (row := row_of(kind)) and row.returns:
+            if kind.__name__.startswith(("dict_", "odict_")):
+                return self._of_view
+            way = recipe_of if row.take or row.extras else _as_it_is
+            if not is_individual(kind):
+                return way
+        else:
+            way = self._way_without_row(kind)
+        return lambda value: self._of_driver(value) or way(value)
+
+    def _way_without_row(self, kind: type) -> Way:
+        if issubclass(kind, type):
+            return self._of_class
+        if kind is FunctionType:
+            return self._of_function
+        if kind is CellType:
+            return self._of_cell
+        if kind.__module__ == __name__ or _is_named_routine(kind):
+            return _as_it_is
+        if kind.__module__ == "typing" and kind.__name__ == "_GenericAlias":
+            # `Box[int]()` leaves one among the attributes of its box.
+            return lambda alias: (left_behind, (repr(alias), "value"))
+        is_own = id(kind) in self._defined or is_of_the_job(kind) or self._is_local(kind)
+        if not is_own and not _is_standard_error(kind):
+            return self._refuse
+        if issubclass(kind, enum.Enum):
+            return _as_it_is
+        if self._is_local(kind) and is_open(kind):
+            return _as_it_is if self.is_bare(kind) else self._of_local_object
+        way: Way = _as_it_is
+        if needs_recipe(kind):
+            way = own_recipe
+        elif needs_mending(kind, self._sent.lost_hashes.may_be_in(kind)):
+            way = mended_recipe
+        if _has_own_hooks(kind):
+            way = functools.partial(self._despite_hooks, way)
+        return way if way is _as_it_is else lambda value: self._checked(value, way(value))
+
+    def _refuse(self, value: Any) -> Any:
+        own_pickle(value)  # It has its own words for what nothing could copy, such as a lock.
+        raise NoRow(f"a {type(value).__module__}.{type(value).__qualname__}")
+
+    def _is_local(self, kind: type) -> bool:
+        """Whether the client lacks the class."""
+        if id(kind) in self._defined:
+            return False
+        if self._has_source and kind.__module__ == "job":
+            return True
+        is_made = "__dataclass_fields__" in vars(kind) or "_make" in vars(kind)
+        if not (is_made or "<" in kind.__qualname__ or is_of_the_job(kind)) or is_exported(kind):
+            return False
+        return (is_made or is_of_the_job(kind)) and self._of_driver(kind) is None
+
+    def _keep(self, part: Any, what: str, room: float = _ROOM) -> Any:
+        if self._crosses(part, room):
+            return part
+        if issubclass(type(part), BaseException):
+            return LeftBehind(what, "error")
+        is_function = callable(part) or type(part) is classmethod
+        return LeftBehind(what, "function" if is_function else "value")
+
+    def _crosses(self, value: Any, room: float = _ROOM) -> bool:
+        if type(value) in _SCALARS:
+            return True
+        if id(value) not in self._verdicts:
+            self._verdicts[id(value)] = value, True  # It may hold itself.
+            try:
+                self._verdicts[id(value)] = value, self._fits(value, room)
+            except MemoryError:
+                raise
+            except Exception:
+                self._verdicts[id(value)] = value, False
+        return self._verdicts[id(value)][1]
+
+    def _fits(self, value: Any, room: float) -> bool:
+        met, waiting = {id(value): (value, True)}, [value]
+        while waiting:
+            kind = type(part := waiting.pop())
+            is_held = kind.__module__ == "chunkwise" and kind.__name__ != "Record"
+            size = part.nbytes if kind.__name__ == "ndarray" else 0
+            room -= size + _OBJECT_BYTES * (len(part) if kind in _CONTAINERS else 1)
+            if room < 0 or is_held and room != math.inf:
+                return False
+            for each in self._parts_of(part):
+                if type(each) in _SCALARS:
+                    room -= len(each) if type(each) in (bytes, str) else 0
+                elif id(each) in self._verdicts:
+                    if not self._verdicts[id(each)][1]:
+                        return False
+                elif id(each) not in met:
+                    met[id(each)] = each, True
+                    waiting.append(each)
+        self._verdicts.update(met)
+        return True
+
+    def _parts_of(self, value: Any) -> Any:
+        if type(value) in _CONTAINERS:
+            return [*value, *value.values()] if type(value) is dict else value
+        recipe = self.recipe(value)
+        if recipe is NotImplemented and (isinstance(value, type) or _is_routine(value)):
+            if is_of_the_job(value) or isinstance(value, type) and _can_name(value):
+                return ()
+            raise NoRow(value.__qualname__)
+        recipe = own_pickle(value) if recipe is NotImplemented else recipe
+        if isinstance(recipe, str):
+            return ()
+        maker, arguments, *rest = recipe[:5]
+        if maker.__name__ == "package_value" and arguments[0] == "refusal":
+            raise NoRow(arguments[1])
+        if maker.__name__ == "partial":  # It is the factory that was just made.
+            arguments = arguments[1:]
+        kinds = [maker] * (maker is type(value) and is_of_the_job(maker))
+        return [*kinds, *arguments, *(list(p) if isinstance(p, Iterator) else p for p in rest)]
+
+    def _of_view(self, view: Any) -> Any:
+        """The keys of a dict may be asked for because its values are large, or cannot come back."""
+        method, (mapping,) = recipe_of(view)
+        if method.__name__ == "items" or self._crosses(mapping, _ROOM_OF_VIEWS):
+            return method, (mapping,)
+        return view_alone, (method.__objclass__, method.__name__, list(view))
+
+    def _checked(self, value: Any, recipe: Any) -> Any:
+        lost = self._sent.lost_hashes
+        if not self._sent.hashes_texts_alike and keeps_hash(type(value)):
+            numbers = lost.places_in(value).values()
+            if any(_carries(recipe, each) for each in numbers) or lost.is_out_of_reach(value):
+                raise TypeError(f"a {type(value).__name__} {KEEPS_A_HASH}")
+        if issubclass(type(value), BaseException) and recipe[-1] is fill_as:
+            fields = recipe[2]["fields"]
+            for name in fields.keys() & {*LINKS, "obj"}:
+                fields[name] = self._keep(fields[name], f"the {name} of a {type(value).__name__}")
+        return recipe
+
+    def _despite_hooks(self, way: Way, value: Any) -> Any:
+        """What a class tells pickle may not be all, so its hooks serve only where its attributes
+        as they are will not do."""
+        kind, state = type(value), state_of(value)
+        if _stands_for_itself(value):
+            return own_pickle(value)
+        lost = [name for name, part in state if not self._crosses(part, math.inf)]
+        if not lost and is_open(kind) and not keeps_hash(kind):
+            return own_recipe(value, asks_hooks=False)
+        recipe = way(value)
+        recipe = own_pickle(value) if recipe is NotImplemented else recipe
+        maker, arguments, given, items, pairs, fill = (*recipe, None, None, None, None)[:6]
+        if fill is None:
+            given, fill = {"given": [] if given is None else [given]}, fill_mended
+        elif fill not in (fill_as, fill_mended):
+            return recipe
+        plain = dict(state_without_hashes(value) if keeps_hash(kind) else state)
+        given["restored"] = [(n, part) for n, part in state if n not in lost and plain[n] is part]
+        if not hasattr(kind, "__getattr__"):  # That or a property may make them again.
+            given["absent"] = [name for name in lost if not hasattr(kind, name)]
+        return maker, arguments, given, items, pairs, fill
+
+    def _of_local_object(self, value: Any) -> Any:
+        """The client's class may lack the methods that its hooks would need."""
+        kind = type(value)
+        maker, (_, arguments, _), parts, *rest = own_recipe(value, asks_hooks=False)
+        if _has_own_hooks(kind):
+            keep = functools.partial(self._keep, what=f"a part of a {kind.__name__}", room=math.inf)
+            parts["slots"] = [(name, keep(part)) for name, part in state_of(value)]
+            parts.pop("attributes", None)
+        parts["restored"] = [
+            (name, getattr(value, name))
+            for name in self._computed_fields(kind)
+            if hasattr(value, name)
+        ]
+        if built_in_base(kind) is object:
+            recipe = vars(copyreg)["_reconstructor"], (kind, object, None), parts, *rest
+        else:
+            recipe = maker, (kind, arguments, False), parts, *rest
+        return self._checked(value, recipe)
+
+    def _computed_fields(self, kind: type) -> list[str]:
+        """Those of a local dataclass that come from code which the client lacks."""
+        if not hasattr(kind, "__dataclass_fields__") or not self._is_local(kind):
+            return []
+        members = {n: m for base in kind.__mro__[-2::-1] for n, m in vars(base).items()}
+
+        def is_lacking(name: str) -> bool:
+            member = members.get(name)
+            member = _getter_of(member) or member
+            return type(member) is FunctionType and not self._has_code_for(member)
+
+        gives_any = is_lacking("__getattr__")
+        names = vars(kind).get("__dataclass_fields__") or members["__dataclass_fields__"]
+        return [name for name in names if gives_any or is_lacking(name)]
+
+    def _of_class(self, kind: type) -> Any:
+        if id(kind) in self._defined:  # Pickle would look for it in a module of the library.
+            return sent_definition, (kind.__module__, self._defined[id(kind)])
+        if not self._is_local(kind):
+            return NotImplemented
+        self.has_made_class = True
+        computed = [vars(kind).get(name) for name in self._computed_fields(kind)]
+        return recipe_of_class(kind, [each for each in computed if _getter_of(each)], self._keep)
+
+    def _of_cell(self, cell: Any) -> Any:
+        try:
+            return local_cell, (), [cell.cell_contents], None, None, fill_cell
+        except ValueError:
+            return local_cell, ()
+
+    def _of_function(self, function: Any) -> Any:
+        is_sent = not (self._has_source and function.__module__ == "job")
+        if is_sent and (is_exported(function) or not is_of_the_job(function)):
+            return NotImplemented
+        named = globals_named_by(function)
+        is_closed = not function.__closure__ and not any(map(self._may_have_changed, named))
+        if is_closed and takes_no_arguments(function) and not function.__code__.co_varnames:
+            # A result stays fit for pickle.
+            if recipe := self._as_constant(function):
+                return recipe
+        if self._has_code_for(function):
+            definition = self._outer_definitions[id(function.__code__)]
+            cells = dict(zip(function.__code__.co_freevars, function.__closure__ or ()))
+            arguments = definition, self._place_of(function.__code__), cells
+            return (
+                local_function,
+                arguments,
+                _members_of_function(function),
+                None,
+                None,
+                fill_function,
+            )
+        if not takes_no_arguments(function):
+            raise TypeError(f"it holds {function.__qualname__}, which the client could not run")
+        # Most often it is a `defaultdict`'s factory, which may never be called again.
+        gone = functools.partial, (NotImplemented, function.__qualname__)
+        return self._as_constant(function) or gone
+
+    @staticmethod
+    def _may_have_changed(named: Any) -> bool:
+        is_definition = issubclass(type(named), type | ModuleType) or _is_routine(named)
+        return not is_definition or is_of_the_job(named)
+
+    @functools.cached_property
+    def _outer_definitions(self) -> dict[int, Any]:
+        return places_of_codes(self._sent.definitions)
+
+    @functools.cached_property
+    def _has_same_globals(self) -> bool:
+        return self._sent.is_unchanged()
+
+    def _place_of(self, code: CodeType) -> Any:
+        if id(code) not in self._places:
+            definition = self._outer_definitions.get(id(code))
+            self._places[id(code)] = definition and place_in(definition, code), code
+        return self._places[id(code)][0]
+
+    def _has_code_for(self, function: Any) -> bool:
+        """Whether the client can make a function that does just the same."""
+        if id(function) in self._defined:
+            return True
+        if not self._place_of(function.__code__):
+            return False
+        parts = *(function.__closure__ or ()), *_members_of_function(function).values()
+        if not all(map(self._crosses, parts)):
+            return False
+        cells = [part for cell in function.__closure__ or () for part in self._parts_of(cell)[:1]]
+        used = [*globals_named_by(function), *(part[0] for part in cells if part)]
+        is_sent = [id(each) in self._defined for each in used]
+        reads_globals = any(is_sent) or any(map(self._may_have_changed, globals_named_by(function)))
+        return not reads_globals or self._has_same_globals
+
+    def _as_constant(self, function: Any) -> Any:
+        """For a `defaultdict`'s factory: what gives a copy of one value, and takes no arguments."""
+        if not is_constant(function, self._reading):
+            return None
+        try:
+            first = function()
+            if not self._crosses(first) or not self._are_twins(first, function()):
+                return None
+        except MemoryError:
+            raise
+        except Exception:
+            return None
+        return functools.partial, (copy.deepcopy, first)
+
+    def _are_twins(self, one: Any, other: Any) -> bool:
+        """Whether they are alike, and share nothing that a copy would not."""
+        if (kind := type(one)) is not type(other):
+            return False
+        if kind in _SCALARS:
+            return bool(one == other or one != one and other != other)
+        if isinstance(one, type | enum.Enum) or _is_routine(one):
+            return bool(getattr(one, "__code__", one) is getattr(other, "__code__", other))
+        if one is other and not has_value_hash(kind):
+            return False
+        ours, theirs = list(self._parts_of(one)), list(self._parts_of(other))
+        return len(ours) == len(theirs) and all(map(self._are_twins, ours, theirs))
+
+
+def _remembering(work: Way) -> Way:
+    """By identity, as two codes may be equal."""
+    known: dict[int, tuple[Any, Any]] = {}
+    return lambda key: (known.get(id(key)) or known.setdefault(id(key), (work(key), key)))[0]
+
+
+def _getter_of(member: Any) -> Any:
+    if isinstance(member, functools.cached_property):
+        return member.func
+    return member.fget if isinstance(member, property) else None
+
+
+def _members_of_function(function: Any) -> dict[str, Any]:
+    members = {"__defaults__": function.__defaults__, "__kwdefaults__": function.__kwdefaults__}
+    if function.__qualname__ != function.__code__.co_qualname:  # As `functools.wraps` leaves it.
+        members |= {n: getattr(function, n) for n in ("__name__", "__qualname__", "__doc__")}
+    return {**members, **vars(function)}
+
+
+def _is_named_routine(kind: type) -> bool:
+    """Pickle writes such a function or method as a name, which the client checks."""
+    names = "builtin_function_or_method builtin_method method method_descriptor _lru_cache_wrapper"
+    return kind.__name__ in names.split()
+
+
+def _is_routine(value: Any) -> bool:
+    return type(value) is FunctionType or _is_named_routine(type(value))
+
+
+def _can_name(kind: type) -> bool:
+    return is_returnable(kind.__module__, kind.__name__) or _is_standard_error(kind)
+
+
+def _has_own_new(kind: type) -> bool:
+    makers = (base for base in kind.__mro__ if "__new__" in vars(base))
+    return is_of_the_job(maker := next(makers)) and "_make" not in vars(maker)
+
+
+def _stands_for_itself(value: Any) -> bool:
+    """Whether its own recipe finds this very object again, as in a registry."""
+    kind = type(value)
+    if own_hooks(kind) <= {"__getstate__", "__setstate__"} and kind not in copyreg.dispatch_table:
+        return False
+    try:
+        if isinstance(recipe := own_pickle(value), str):
+            return True
+        maker, arguments, *_ = recipe
+        only_builds = maker is kind or maker.__name__.startswith("__newobj")
+        if only_builds and not _has_own_new(kind) and not is_of_the_job(type(kind)):
+            return False
+        return maker(*arguments) is value
+    except MemoryError:
+        raise
+    except Exception:
+        return False

@@ -1,0 +1,66 @@
+"""A value of each row of the table of types acts the same on the other side of every border."""
+
+import inspect
+import re
+from pathlib import Path
+
+import looks
+import pytest
+from exact_values import needs_runner
+from test_package_jobs import cluster, txns  # noqa: F401
+
+import chunkwise
+from chunkwise.packing.support import rows
+
+PRELUDE, BOTH_WAYS, ONE_WAY = re.split(
+    r"^=== .*\n", (Path(__file__).parent / "rows.txt").read_text(), flags=re.MULTILINE
+)
+RETURNED, SENT = (re.split(r"; |\n", text.strip()) for text in (BOTH_WAYS, ONE_WAY))
+JOBS = """
+def make(): return {made}
+def parameter(rows, value): return look(value)
+def to_pieces(rows):
+    value = {made}
+    seen = [(value, type(value).__name__, getattr(value, "tag", 0)) for t in rows]
+    return look(seen[-1][0]), text(seen[-1][1:])
+def from_pieces(rows): return look([{made} for t in rows][-1])
+def result(rows): return [make()]
+def large_result(rows): return [*range(300), make()]
+"""
+# What they tell pickle is not what they hold, and a parameter is checked against the original.
+REFUSED_AS_PARAMETERS = "Cached()", "Remade(1)"
+NOT_YET_IN_PIECES = "tagged(ipaddress", "tagged(string"
+pytestmark = needs_runner
+
+
+def jobs_for(notebook, made):
+    notebook.run(inspect.getsource(looks))
+    notebook.run(PRELUDE + JOBS.format(made=made))
+    return notebook.module
+
+
+@pytest.mark.parametrize("made", RETURNED + SENT)
+def test_a_value_acts_the_same_across_every_border(notebook, made):
+    jobs, run = jobs_for(notebook, made), notebook.table.run
+    if made in REFUSED_AS_PARAMETERS:
+        with pytest.raises(chunkwise.Refused, match="cannot be sent as it is"):
+            run(jobs.parameter, value=jobs.make())
+    else:
+        assert run(jobs.parameter, value=jobs.make()) == jobs.look(jobs.make())
+    for job in [jobs.to_pieces, jobs.from_pieces][: 2 - made.startswith(NOT_YET_IN_PIECES)]:
+        assert run(job) == job(notebook.rows)
+    for job in jobs.result, jobs.large_result:
+        if made in SENT:
+            with pytest.raises((chunkwise.Refused, chunkwise.InvalidInput), match="job's result"):
+                run(job)
+        else:
+            assert jobs.look(run(job)[-1]) == jobs.look(job([])[-1])
+
+
+def test_each_row_that_returns_has_a_value(notebook):
+    jobs = jobs_for(notebook, f"[{', '.join(RETURNED)}]")
+    tried = {type(value).__name__ for value in jobs.make()}
+    listed = {
+        name for name, found in rows._rows_by_name.items() for r in found.values() if r.returns
+    }
+    assert listed - tried - {*dir(jobs.collections.abc), "Day", "Month"} == set()
