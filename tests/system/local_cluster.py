@@ -31,17 +31,24 @@ def wait_until(condition, seconds=60, what="the condition"):
     return value
 
 
+def is_free(port):
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        return False
+    return True
+
+
 def _reserve(port):
     """Until this process ends, no other test gets the port, whether or not anything listens."""
     claim = socket.socket(socket.AF_UNIX)
     try:
         claim.bind(f"\0chunkwise-test-port-{port}")
-        socket.create_server(("127.0.0.1", port)).close()
     except OSError:
         claim.close()
         return False
     _port_claims.append(claim)
-    return True
+    return is_free(port)
 
 
 def free_ports(count):
