@@ -25,7 +25,8 @@ void run(uint64_t nodes, int64_t ranges) {
     state.apply({epoch = epoch.next()}, std::array{encode_command(command)});
   };
   for (uint64_t node = 1; node <= nodes; ++node) {
-    commit(JoinNode{fmt::format("n{}", node), "", Incarnation{1}, {}, 32});
+    commit(
+        JoinNode{fmt::format("n{}", node), fmt::format("z{}", node % 3), Incarnation{1}, {}, 32});
   }
   const Schema schema = Schema::make({{"account"}, {"time"}}, {"account", "time"});
   constexpr int64_t kRangesOfTable = 100'000;
@@ -60,11 +61,20 @@ void run(uint64_t nodes, int64_t ranges) {
       }
     });
   }
-  time("planning a trim", [&] { plan_trim(state, census, {}, UINT64_MAX, now); });
+  const ClusterSettings settings;
+  SyncPace pace(settings);
+  const auto plan = [&] { plan_trim(state, census, settings, UINT64_MAX, now, pace); };
+  time("planning a trim", plan);
+  Trim past_a_zone{.layout_version = layout.version()};
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.domain == "z0") past_a_zone.left_behind.insert(id);
+  }
+  commit(past_a_zone);
+  time("the same with a zone left behind", plan);
 
   balance::Planner planner({});
   for (int look = 0; look < 2; ++look) {
-    balance::News given{.max_commands = 100};
+    balance::News given;
     time(look == 0 ? "the balancer's first news" : "later news", [&] {
       if (look == 0) given.changes.push_back(layout.as_change());
       given.census = census;

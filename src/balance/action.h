@@ -33,8 +33,6 @@ struct Action {
   std::vector<Swap> swaps;
   std::optional<RangeVersion> merge_with;  // A neighbour.
   bool repairs = false;                    // The range is known to have lost a copy.
-
-  size_t commands() const { return (split ? 1 : 0) + swaps.size() + (merge_with ? 1 : 0); }
 };
 
 }  // namespace chunkwise::balance

@@ -20,9 +20,6 @@ constexpr Duration kPausePerRange = 15us;
 constexpr Duration kPausePerNode = 1ms;
 constexpr Duration kLeastPause = 10ms;
 constexpr Duration kVoterChangeTimeout = 5s;
-// Every node hears of every change to the layout. This bounds changes times nodes, each second.
-constexpr double kNoticesPerSecond = 20'000;
-constexpr double kLeastBurst = 16;
 
 // All that is known and under way in one spell as the leader.
 class Reign {
@@ -33,7 +30,7 @@ class Reign {
         settings_(settings),
         time_of_day_(std::move(time)),
         observer_(store.view(), settings),
-        executor_(env, store, observer_) {
+        executor_(env, store, observer_, settings) {
     observer_.note_change(store.leader_layout().as_change());
     store.on_leader_layout_change(
         [this](const LayoutChange& change) { observer_.note_change(change); });
@@ -57,19 +54,15 @@ class Reign {
   }
 
   Task<> look_over(const Layout& layout) {
-    balance::News news =
-        observer_.take_news(layout, store_.census(), env_.now(), store_.trimming_is_urgent());
+    balance::News news = observer_.take_news(layout, store_.census(), env_.now());
     if (member_change_.empty()) plan_members(layout, news.survey);
     if (ending_maintenance_.empty()) end_maintenance(layout);
-    earn_commands(layout);
     news.running.assign(running_.begin(), running_.end());
-    news.max_commands = static_cast<size_t>(commands_);
     std::vector<Action> actions =
         co_await env_.offload([planner = planner_, news = std::move(news)]() mutable {
           return planner->plan(std::move(news));
         });
     for (Action& action : actions) {
-      commands_ -= static_cast<double>(action.commands());
       actions_.spawn(perform(running_.insert(running_.end(), std::move(action))));
     }
   }
@@ -91,14 +84,6 @@ class Reign {
           });
       return;
     }
-  }
-
-  void earn_commands(const Layout& layout) {
-    const double rate = kNoticesPerSecond / static_cast<double>(layout.nodes().size() + 1);
-    const double elapsed = to_seconds(env_.now() - std::exchange(earned_, env_.now()));
-    const double most =
-        std::max(kLeastBurst, rate * to_seconds(pause(layout) + settings_.interval));
-    commands_ = std::min(most, commands_ + rate * elapsed);
   }
 
   Task<> perform(std::list<Action>::iterator action) {
@@ -168,8 +153,6 @@ class Reign {
   balance::Executor executor_;
   std::shared_ptr<balance::Planner> planner_ = std::make_shared<balance::Planner>(settings_);
   std::list<Action> running_;
-  double commands_ = kLeastBurst;  // That it may still begin.
-  Time earned_ = env_.now();
   Signal finished_;
   TaskGroup member_change_;
   TaskGroup ending_maintenance_;

@@ -8,7 +8,8 @@ namespace chunkwise::balance {
 
 namespace {
 
-constexpr size_t kMaxActions = 256;
+constexpr size_t kLeastActions = 256;
+constexpr size_t kMostActions = 32768;
 // Write load counts as the bytes that it will bring in this long.
 constexpr double kGrowthSeconds = 10;
 
@@ -58,7 +59,7 @@ size_t most_moves(const Survey& survey, size_t nodes) {
   for (const auto& [id, range] : survey.ranges) {
     cores += range.read_load;
   }
-  if (cores <= kCoresOfBusyNode * static_cast<double>(nodes)) return kMaxActions;
+  if (cores <= kCoresOfBusyNode * static_cast<double>(nodes)) return kMostActions;
   return std::max<size_t>(2, nodes / kNodesPerMove);
 }
 
@@ -104,8 +105,8 @@ void Loads::add(const Nodes& nodes, double weight) {
 }
 
 Draft::Draft(const Layout& layout, const Survey& survey, std::span<const Action> running,
-             const BalanceSettings& settings, size_t max_commands)
-    : layout_(layout), survey_(survey), settings_(settings), commands_left_(max_commands) {
+             const BalanceSettings& settings)
+    : layout_(layout), survey_(survey), settings_(settings) {
   add_pools();
   widest_ = widest_spread(layout, [&](const NodeInfo& node) { return is_usable(node.id); });
   std::map<RangeId, const Action*> by_range;
@@ -119,6 +120,10 @@ Draft::Draft(const Layout& layout, const Survey& survey, std::span<const Action>
   }
   if (!usable_.empty()) mean_load_ = loads_.mean(usable_);
   most_moves_ = most_moves(survey, usable_.size());
+  for (const NodeId node : usable_) {
+    most_actions_ += settings.copies_per_node + condition(node).backlog;
+  }
+  most_actions_ = std::clamp(most_actions_, kLeastActions, kMostActions);
 }
 
 // Nodes that are only silent count, so that a restart regroups nothing.
@@ -248,7 +253,7 @@ void Draft::count(const Action& action) {
 }
 
 bool Draft::is_full() const {
-  return action_count_ >= kMaxActions || commands_left_ == 0;
+  return action_count_ >= most_actions_;
 }
 
 // Being absent from `whole` proves nothing: reports lag, and a new leader begins with none.
@@ -273,14 +278,13 @@ bool Draft::add(DraftTable& table, DraftRange& range, Action action) {
        std::ranges::any_of(action.swaps, drops_a_sound_copy)) &&
       std::ranges::count_if(holders_after(range.holders, {.swaps = action.swaps}), is_out) > 1;
   auto is_blocked = [&](const Swap& swap) {
-    return swap.added && (condition(swap.added).shunned || (risks_majority && is_out(swap.added)) ||
-                          incoming_[swap.added] >= settings_.copies_per_node);
+    return swap.added &&
+           (condition(swap.added).shunned || (risks_majority && is_out(swap.added)) ||
+            incoming_[swap.added] >= settings_.copies_per_node + condition(swap.added).backlog);
   };
-  if (is_full() || action.commands() > commands_left_ ||
-      std::ranges::any_of(action.swaps, is_blocked)) {
+  if (is_full() || std::ranges::any_of(action.swaps, is_blocked)) {
     return false;
   }
-  commands_left_ -= action.commands();
   action.range = {range.range->id, range.range->version};
   const Nodes target = holders_after(range.holders, action);
   for (Loads* loads : {&table.loads, &loads_}) {
@@ -304,9 +308,8 @@ bool Draft::move(DraftTable& table, DraftRange& range, const Nodes& target) {
 }
 
 std::vector<Action> plan(const Layout& layout, const Survey& survey,
-                         std::span<const Action> running, const BalanceSettings& settings,
-                         size_t max_commands) {
-  Draft draft(layout, survey, running, settings, max_commands);
+                         std::span<const Action> running, const BalanceSettings& settings) {
+  Draft draft(layout, survey, running, settings);
   plan_repairs(draft);
   if (!draft.is_full()) plan_splits_and_merges(draft);
   if (!draft.is_full()) plan_moves(draft);

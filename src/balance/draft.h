@@ -62,12 +62,11 @@ struct DraftPool {
 class Draft {
  public:
   Draft(const Layout& layout, const Survey& survey, std::span<const Action> running,
-        const BalanceSettings& settings, size_t max_commands);
+        const BalanceSettings& settings);
 
   const Layout& layout() const { return layout_; }
   const BalanceSettings& settings() const { return settings_; }
   const NodeCondition& condition(NodeId node) const { return survey_.nodes.at(node); }
-  bool is_pressed() const { return survey_.pressed; }
   std::vector<DraftTable>& tables() { return tables_; }
   std::vector<DraftPool>& pools() { return pools_; }
   const Loads& loads() const { return loads_; }
@@ -114,7 +113,7 @@ class Draft {
   Loads loads_;
   double mean_load_ = 0;
   size_t most_moves_ = 0;
-  size_t commands_left_;
+  size_t most_actions_ = 0;
   size_t action_count_ = 0;
   std::map<NodeId, uint32_t> incoming_;
   std::vector<Action> actions_;

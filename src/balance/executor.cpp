@@ -13,6 +13,9 @@ constexpr Duration kCommitTimeout = 5s;
 constexpr Duration kCopyTimeout = 5min;
 // A fresh tail starts with about this small a part of the old one, so that it is cheap to move.
 constexpr uint32_t kTailSlivers = 16;
+// Every node hears of every command, so a large cluster gets fewer and longer ones.
+constexpr Duration kPausePerNode = 50us;
+constexpr size_t kChangesInCommand = 1024;
 
 }  // namespace
 
@@ -29,6 +32,37 @@ Task<Epoch> Executor::commit(Command command) {
       co_await store_.client().submit(std::move(command), env_.now() + kCommitTimeout);
   co_await with_timeout(kCommitTimeout, store_.member().reach(result.epoch));
   co_return result.epoch;
+}
+
+Task<Epoch> Executor::commit_change(ChangeRanges::Change change, RangeVersion range) {
+  const TableId table = current(range).table;
+  const Key first = current(range).keys.begin;
+  Future<Epoch> committed =
+      waiting_.emplace_back(std::move(change), Promise<Epoch>()).second.future();
+  if (committing_.empty()) committing_.spawn(commit_waiting());
+  const Epoch epoch = co_await committed;
+  const Layout& layout = store_.leader_layout();
+  if (layout.table(table) != nullptr && layout.range_at(table, first).version == epoch)
+    co_return epoch;
+  throw Error(ErrorCode::kStale, "the change to range {} was refused", range.id);
+}
+
+Task<> Executor::commit_waiting() {
+  while (!waiting_.empty()) {
+    co_await env_.sleep_until(next_commit_);
+    next_commit_ = env_.now() + kPausePerNode * std::ssize(store_.leader_layout().nodes());
+    ChangeRanges command;
+    std::vector<Promise<Epoch>> promises;
+    for (; !waiting_.empty() && promises.size() < kChangesInCommand; waiting_.pop_front()) {
+      command.changes.push_back(std::move(waiting_.front().first));
+      promises.push_back(std::move(waiting_.front().second));
+    }
+    if (promises.size() > 1) CW_PROBE("balance.changes_joined");
+    const Result<Epoch> epoch = co_await attempt(commit(std::move(command)));
+    for (Promise<Epoch>& promise : promises) {
+      promise.resolve(epoch);
+    }
+  }
 }
 
 const Range& Executor::current(RangeVersion range) const {
@@ -61,7 +95,7 @@ Task<RangeVersion> Executor::split(RangeVersion range, Split split) {
     const Key last = (co_await ask_for_cuts(range.id, split.advisor, kTailSlivers)).back();
     if (cuts.back() < last) cuts.push_back(last);
   }
-  const Epoch epoch = co_await commit(SplitRange{range.id, range.version, cuts});
+  const Epoch epoch = co_await commit_change(SplitRange{range.id, range.version, cuts}, range);
   CW_PROBE("balance.split");
   const std::vector<const Range*> tail =
       store_.leader_layout().ranges_in(table, {cuts.back(), cuts.back().successor()});
@@ -70,11 +104,19 @@ Task<RangeVersion> Executor::split(RangeVersion range, Split split) {
 }
 
 Task<ReplicaTicket> Executor::copy(RangeVersion range, NodeId target) {
+  const Time queued = env_.now();
+  const Semaphore::Permit slot =
+      co_await copy_slots_.try_emplace(target, copies_per_node_).first->second.acquire();
+  if (env_.now() > queued && (!is_up(target) || observer_.is_shunned(node(target), env_.now())))
+    throw Error(ErrorCode::kStale, "node {} can no longer take copies", target);
   const Time deadline = env_.now() + kCopyTimeout;
   while (true) {
     const PrepareReplica request{current(range).id, range.version};
     auto ticket = co_await attempt(env_.rpc().call(node(target).address, request, kCallTimeout));
-    if (ticket) co_return *ticket;
+    if (ticket) {
+      observer_.note_copy(target);
+      co_return *ticket;
+    }
     // Asking again joins the copy that is under way.
     const ErrorCode code = ticket.error().code();
     if (code == ErrorCode::kTimeout && is_up(target) && !store_.census().is_failing(node(target)) &&
@@ -121,7 +163,7 @@ Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap, bool repairs) {
     throw Error(ErrorCode::kStale, "node {} has gone into maintenance", swap.added);
   }
   const bool as_planned = !swap.removed || move.removed.front() == swap.removed;
-  const Epoch epoch = co_await commit(std::move(move));
+  const Epoch epoch = co_await commit_change(std::move(move), range);
   CW_PROBE("balance.swap");
   if (!as_planned) throw Error(ErrorCode::kStale, "range {} has lost a holder", range.id);
   co_return RangeVersion{range.id, epoch};
@@ -129,7 +171,7 @@ Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap, bool repairs) {
 
 Task<> Executor::merge(RangeVersion one, RangeVersion other) {
   if (current(other).keys.begin < current(one).keys.begin) std::swap(one, other);
-  co_await commit(MergeRanges{one.id, one.version, other.id, other.version});
+  co_await commit_change(MergeRanges{one.id, one.version, other.id, other.version}, one);
   CW_PROBE("balance.merge");
 }
 

@@ -13,8 +13,7 @@ namespace chunkwise::balance {
 // What to start now, beside the actions that are `running`: repairs first, then splits and merges,
 // then moves. No two actions share a range. Repeating it reaches a placement that it leaves alone.
 std::vector<Action> plan(const Layout& layout, const Survey& survey,
-                         std::span<const Action> running, const BalanceSettings& settings,
-                         size_t max_commands = SIZE_MAX);
+                         std::span<const Action> running, const BalanceSettings& settings);
 
 // The wanted number of voters, across as many machines and domains as can be. It
 // keeps those of `current` that it can, and drops none without a replacement. Where there are to be

@@ -36,10 +36,20 @@ class Repairs {
   }
 
  private:
+  // With more, it would be left with one copy for as long as they are away.
+  bool has_one_awaited(const DraftRange& range) const {
+    return std::ranges::count_if(range.holders, [&](NodeId node) {
+             const NodeCondition& condition = draft_.condition(node);
+             return condition.awaited && condition.health >= Health::kLost;
+           }) == 1;
+  }
+
   Nodes leaving_holders(const DraftRange& range) const {
     Nodes leaving;
     for (NodeId node : range.holders) {
       const NodeCondition& condition = draft_.condition(node);
+      if (condition.health >= Health::kLost && condition.awaited && has_one_awaited(range))
+        continue;
       if (condition.health >= Health::kLost || condition.disk_failing ||
           !draft_.layout().node(node)->takes_data() || has(range.condition->broken, node)) {
         leaving.push_back(node);
@@ -119,6 +129,14 @@ class Repairs {
     return best ? best->second : NodeId{};
   }
 
+  // That one more holder can give them. It may look at every node, and many ranges share holders.
+  Spread widest_with(const Nodes& holders) {
+    const auto [known, is_new] = widest_with_.try_emplace(holders);
+    if (!is_new) return known->second;
+    const NodeId farthest = choose_apart(draft_.layout(), holders, draft_.usable(), 1).front();
+    return known->second = spread_with(draft_.layout(), holders, farthest);
+  }
+
   // Near the range's other copies, unless only a node further off would spread them more widely.
   NodeId choose_holder(const Patient& patient) {
     const Layout& layout = draft_.layout();
@@ -128,8 +146,7 @@ class Repairs {
       if (pool == nullptr) pool = draft_.pool_of({node});
     }
     if (const NodeId near = pool != nullptr ? choose_holder(patient, pool->nodes) : NodeId{}) {
-      const NodeId farthest = choose_apart(layout, staying, draft_.usable(), 1).front();
-      if (spread_with(layout, staying, near) >= spread_with(layout, staying, farthest)) return near;
+      if (spread_with(layout, staying, near) >= widest_with(staying)) return near;
     }
     return choose_holder(patient, draft_.usable());
   }
@@ -158,13 +175,11 @@ class Repairs {
   void treat(const Patient& patient) {
     DraftRange& range = *patient.range;
     const bool short_of_holders = range.holders.size() < draft_.layout().copies();
-    // Copying all of a node's ranges can take longer than writes can wait for the trim epoch.
-    if (draft_.is_pressed() && !short_of_holders && give_up_holder(patient, Health::kLost)) return;
     const NodeId added = choose_holder(patient);
     const NodeId removed =
         added && !short_of_holders ? holder_to_replace(patient, added) : NodeId{};
     if (!added) {
-      give_up_holder(patient, Health::kLongLost);
+      give_up_holder(patient);
     } else if (!should_wait(patient, {removed, added}) &&
                draft_.add(*patient.table, range, {.swaps = {{removed, added}}})) {
       CW_PROBE("balance.repair");
@@ -177,24 +192,25 @@ class Repairs {
     }
   }
 
-  // A holder that cannot sync stops trimming, and in the end all writes.
-  bool give_up_holder(const Patient& patient, Health beyond_hope) {
-    if (patient.leaving.empty()) return false;
+  // With no spare node. The holder can then leave the cluster, or start afresh.
+  void give_up_holder(const Patient& patient) {
+    if (patient.leaving.empty()) return;
     DraftRange& range = *patient.range;
     const NodeId node = patient.leaving.front();
-    const NodeCondition& condition = draft_.condition(node);
-    const bool hopeless = condition.health >= beyond_hope || has(range.condition->broken, node) ||
-                          (condition.disk_failing && draft_.is_pressed());
+    const bool hopeless =
+        draft_.condition(node).health >= Health::kLongLost || has(range.condition->broken, node);
     const auto sound = std::ranges::count_if(range.condition->whole, [&](NodeId other) {
-      return other != node && !draft_.condition(other).disk_failing;
+      return other != node && !draft_.condition(other).disk_failing &&
+             !draft_.layout().node(other)->left_behind;
     });
-    if (!hopeless || std::cmp_less(sound, majority_of(kCopies))) return false;
+    if (!hopeless || std::cmp_less(sound, majority_of(kCopies))) return;
     CW_PROBE("balance.holder_given_up");
-    return draft_.add(*patient.table, range, {.swaps = {{.removed = node}}});
+    draft_.add(*patient.table, range, {.swaps = {{.removed = node}}});
   }
 
   Draft& draft_;
   std::map<Nodes, std::set<NodeId>> partners_;  // The nodes that complete each part of a set.
+  std::map<Nodes, Spread> widest_with_;
 };
 
 }  // namespace

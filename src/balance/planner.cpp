@@ -31,7 +31,7 @@ std::vector<Action> Planner::plan(News news) {
     survey.ranges.emplace_hint(survey.ranges.end(), id,
                                examine(range, layout_, news.census, survey, news.now));
   }
-  return balance::plan(layout_, survey, news.running, settings_, news.max_commands);
+  return balance::plan(layout_, survey, news.running, settings_);
 }
 
 // A flush shrinks a range, so only rises count.
@@ -83,15 +83,16 @@ RangeCondition Planner::examine(const Range& range, const Layout& layout, const 
                            .resting = now < history.rest_until};
   std::map<NodeId, Time> lacking_since;
   for (const Holder& holder : range.holders) {
-    if (survey.nodes.at(holder.node).health != Health::kUp) continue;
+    const NodeCondition& node = survey.nodes.at(holder.node);
+    if (node.health != Health::kUp) continue;
     if (census.holds(*layout.node(holder.node), range.id)) {
       condition.whole.push_back(holder.node);
-      if (!survey.nodes.at(holder.node).disk_failing) continue;
+      if (!node.disk_failing && !node.lagging) continue;
     }
     const Time since = history.lacking_since.try_emplace(holder.node, now).first->second;
     lacking_since[holder.node] = since;
-    const Duration patience = survey.pressed ? settings_.replace_after : settings_.give_up_after();
-    if (now - since >= patience) condition.broken.push_back(holder.node);
+    if (now - std::max(since, node.mended) >= settings_.give_up_after())
+      condition.broken.push_back(holder.node);
   }
   history.lacking_since = std::move(lacking_since);
   return condition;

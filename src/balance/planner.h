@@ -16,7 +16,6 @@ struct News {
   Survey survey;  // Without its ranges.
   Census census;
   std::vector<Action> running;
-  size_t max_commands = 0;
   Time now;
 };
 

@@ -11,6 +11,8 @@ void BalanceSettings::declare(Settings& settings) {
                1);
   settings.add("replace_after", replace_after,
                "How long a node is silent before its ranges and its vote go to others.");
+  settings.add("replace_zone_after", replace_zone_after,
+               "The same for the ranges of a large failure domain that is mostly silent.");
   settings.add("merge_after", merge_after, "How long small ranges stay unchanged before merging.");
   settings.add("forget_after", forget_after,
                "How long a node that holds nothing is silent before it leaves the cluster.");

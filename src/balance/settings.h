@@ -17,6 +17,7 @@ struct BalanceSettings {
   uint64_t range_bytes = uint64_t{256} << 20;
   uint64_t spread_bytes = uint64_t{4} << 20;
   Duration replace_after = 15s;
+  Duration replace_zone_after = 1h;
   Duration merge_after = 1min;
   Duration forget_after = 1h;
   Duration interval = 250ms;

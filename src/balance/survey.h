@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "io/clock.h"
 
 namespace chunkwise::balance {
 
@@ -21,9 +22,14 @@ enum class Health : uint8_t {
 struct NodeCondition {
   Health health = Health::kUp;
   bool disk_failing = false;
-  bool shunned = false;  // A copy to it has just failed.
+  bool shunned = false;  // It has enough trouble with what it has, or a copy to it has just failed.
   bool spared = false;   // It has enough to do without a repair.
   bool in_use = false;   // It has not said that it may leave.
+  bool lagging = false;  // The trim has left it behind, and it does not gain.
+  bool awaited = false;  // It is lost with most of a large zone, which is likely to come back.
+  Time mended;           // When it last made a lacking copy whole.
+  // How many copies it may be given at once, beyond copies_per_node. They wait for their turn.
+  uint32_t backlog = 0;
 };
 
 struct RangeCondition {
@@ -42,7 +48,6 @@ struct RangeCondition {
 struct Survey {
   std::map<NodeId, NodeCondition> nodes;
   std::map<RangeId, RangeCondition> ranges;
-  bool pressed = false;  // Writes will soon have to wait, unless the trim epoch moves.
 };
 
 }  // namespace chunkwise::balance

@@ -33,6 +33,7 @@ std::string_view role_in(const Json& log, const Json& address) {
 std::string_view state_of(const Json& node) {
   if (node["up"] == false) return "down";
   if (node.value("disk_failing", false)) return "bad disk";
+  if (node.value("left_behind", false)) return "behind";
   return node["draining"] == true ? "draining" : "up";
 }
 
@@ -94,6 +95,9 @@ void print_status(const Target& target, bool as_json) {
              status["serving"] == true ? "serving" : "not serving", text_of(status["epoch"]));
   print_log(status["log"]);
   print_copies(status);
+  for (const Json& reason : status.value("holding_writes", Json())) {
+    fmt::print("Writes are held up, as {}.\n", text_of(reason));
+  }
   for (const Json& range : status.value("ranges_lost", Json::array())) {
     fmt::print("Lost, with no copy in reach: {}. See `chunkwise give-up-ranges`.\n",
                text_of(range));

@@ -257,7 +257,9 @@ HolderRuns ClusterClient::choose_holders(size_t ranges) const {
 
 std::vector<NodeId> ClusterClient::nodes_to_avoid() const {
   std::vector<NodeId> nodes;
-  std::ranges::set_union(view_.suspects(), view_.failing_disks(), std::back_inserter(nodes));
+  for (const auto& [id, node] : view_.layout().nodes()) {
+    if (!view_.can_store(id) || node.left_behind) nodes.push_back(id);
+  }
   return nodes;
 }
 

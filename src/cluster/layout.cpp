@@ -26,6 +26,13 @@ std::vector<typename Map::mapped_type> values_of(const Map& map) {
   return values;
 }
 
+HolderSet set_of(const Range& range) {
+  HolderSet set;
+  std::ranges::transform(range.holders, std::back_inserter(set), &Holder::node);
+  std::ranges::sort(set);
+  return set;
+}
+
 }  // namespace
 
 const Holder* Range::holder(NodeId node) const {
@@ -123,6 +130,20 @@ std::vector<const Range*> Layout::ranges_on(NodeId node) const {
   std::vector<const Range*> found;
   for (RangeId id : ids_on(node)) {
     found.push_back(&ranges_.at(id));
+  }
+  return found;
+}
+
+std::vector<const Range*> Layout::ranges_held_by(
+    absl::FunctionRef<bool(std::span<const NodeId>)> accepts) const {
+  std::map<NodeId, std::set<HolderSet>> by_first;
+  for (const HolderSet& set : holder_sets_ | std::views::keys) {
+    if (accepts(set)) by_first[set.front()].insert(set);
+  }
+  std::vector<const Range*> found;
+  for (const auto& [node, sets] : by_first) {
+    std::ranges::copy_if(ranges_on(node), std::back_inserter(found),
+                         [&](const Range* range) { return sets.contains(set_of(*range)); });
   }
   return found;
 }
@@ -305,6 +326,7 @@ void Layout::add_range(const Range& range) {
     auto& held = held_[holder.node];
     held.insert(held.end(), range.id);
   }
+  ++holder_sets_[set_of(range)];
   if (range.parked_after) parked_.insert(range.id);
   TableSize& size = sizes_[range.table];
   ++size.ranges;
@@ -319,6 +341,8 @@ void Layout::remove_range(RangeId id) {
   for (const Holder& holder : range.holders) {
     held_.at(holder.node).erase(id);
   }
+  if (const auto set = holder_sets_.find(set_of(range)); --set->second == 0)
+    holder_sets_.erase(set);
   parked_.erase(id);
   TableSize& size = sizes_[range.table];
   --size.ranges;

@@ -5,6 +5,8 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <optional>
@@ -29,6 +31,8 @@ constexpr size_t majority_of(size_t copies) {
   return copies / 2 + 1;
 }
 
+using HolderSet = absl::InlinedVector<NodeId, kCopies>;
+
 // A time for which an operator has taken a node out. The log's leader ends it by either measure.
 struct Maintenance {
   int64_t until = 0;  // In seconds since 1970.
@@ -51,6 +55,9 @@ struct NodeInfo {
   std::optional<Maintenance> maintenance;
   // The same for nodes that share one, though not from one boot to the next; see spread.h.
   std::string machine = address;
+  // If set, when the trim epoch stopped waiting for it. Some of its copies may be too old to catch
+  // up, so none counts as safe until a later trim finds that it has them all.
+  Epoch left_behind;
 
   bool takes_data() const { return !draining && !dedicated; }
   bool is_staying() const { return !draining && !maintenance; }
@@ -64,6 +71,7 @@ struct NodeInfo {
     } else {
       machine = address;
     }
+    if (archive.format() > 4) archive(left_behind);
   }
 };
 
@@ -267,6 +275,9 @@ class Layout {
   size_t count_in(TableId table) const;
   TableSize size_of(TableId table) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
+  // Those whose holders are accepted. There are about as many sets to ask about as nodes.
+  std::vector<const Range*> ranges_held_by(
+      absl::FunctionRef<bool(std::span<const NodeId>)> accepts) const;
   const absl::btree_set<RangeId>& ids_on(NodeId node) const;
   size_t count_on(NodeId node) const { return ids_on(node).size(); }
   const std::set<RangeId>& parked() const { return parked_; }
@@ -316,6 +327,7 @@ class Layout {
   std::map<TableId, absl::btree_map<Key, RangeId>> starts_;
   absl::btree_map<TableId, TableSize> sizes_;
   std::map<NodeId, absl::btree_set<RangeId>> held_;
+  absl::btree_map<HolderSet, size_t> holder_sets_;  // With how many ranges each has.
   std::set<RangeId> parked_;
   std::set<NodeId> dedicated_;
   std::set<NodeId> in_maintenance_;

@@ -491,7 +491,9 @@ LayoutChange LayoutRules::operator()(const MoveRange& move) const {
   std::erase_if(range.holders, [&](const Holder& holder) {
     return std::ranges::count(move.removed, holder.node) > 0;
   });
-  if (range.holders.size() < std::min(before, fewest_holders(layout))) {
+  const size_t counted = std::ranges::count_if(
+      range.holders, [&](const Holder& holder) { return !layout.node(holder.node)->left_behind; });
+  if (range.holders.size() < before && counted < std::min(before, fewest_holders(layout))) {
     throw Error(ErrorCode::kStale, "range {} would be left with too few copies", range.id);
   }
   return {.removed_ranges = {range.id}, .ranges = {range}};

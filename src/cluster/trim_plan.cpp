@@ -1,21 +1,30 @@
 #include "cluster/trim_plan.h"
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "cluster/layout_size.h"
+#include "cluster/synced_copies.h"
 
 namespace chunkwise {
 namespace {
 
 // A trim is itself an epoch, so an idle cluster trims only when there is something to gain.
 constexpr size_t kChangesWorthTrimming = 64;
-constexpr size_t kFewRanges = 3;  // One in this many.
+constexpr size_t kNodesNamed = 5;
 // Saving the state takes several copies of what it says of each chunk.
 constexpr uint64_t kMemoryPerDescribedByte = 64;
 // Twice the room of one account; see change_accounts.h.
 constexpr uint64_t kMemoryPerChangedByte = 16;
 // However much memory the leader has, the smallest nodes may make changes or pages wait past this.
 constexpr uint64_t kLargeChangeBytes = 4 << 20;
+
+// The nodes for which the trim waits only if it must.
+struct Laggards {
+  std::set<NodeId> nodes;
+  Epoch overdue;  // Any that has not synced it is among them.
+};
 
 struct Planner {
   const ClusterState& state;
@@ -25,72 +34,33 @@ struct Planner {
   Time now;
   const Layout& layout = state.layout();
   const Horizon& horizon = state.horizon();
-  mutable std::map<NodeId, Epoch> gone_by_node;
+  const uint64_t limit = settings.untrimmed_limit(layout.nodes().size());
+  const SyncedCopies synced{state, census, settings, now};
 
-  Epoch least_of_gone(const NodeReport& report) const {
-    const auto [known, is_new] = gone_by_node.try_emplace(report.node, kLastEpoch);
-    if (!is_new) return known->second;
-    for (const auto& [id, epoch] : report.behind) {
-      if (layout.range(id) == nullptr) known->second = std::min(known->second, epoch);
-    }
-    return known->second;
+  bool is_cut_off(NodeId node) const {
+    const NodeReport* report = synced.live_report(node);
+    return report != nullptr && report->cut_off;
   }
 
-  Epoch synced(const Range& range) const {
-    Epoch least = kLastEpoch;
-    for (const Holder& holder : range.holders) {
-      const NodeReport* report = census.report(*layout.node(holder.node));
-      if (report == nullptr) return {};
-      least = std::min(least, report->synced);
-      if (holder.joined > report->epoch) least = std::min(least, holder.synced);
-      const auto behind = report->behind.find(range.id);
-      if (behind != report->behind.end()) least = std::min(least, behind->second);
-      // A range that the layout no longer has may have become this one.
-      least = std::min(least, least_of_gone(*report));
-    }
-    return least;
-  }
+  bool is_lost(NodeId node) const { return census.silence(node, now) >= settings.rehome_after; }
 
-  // The least `synced` of all other ranges. It looks only at nodes, and at ranges that are behind
-  // or have changed, since there may be hundreds of times as many ranges.
-  Epoch synced_apart_from(const std::set<RangeId>& stuck) const {
-    std::map<NodeId, size_t> stuck_on;
-    for (const RangeId id : stuck) {
-      for (const Holder& holder : layout.range(id)->holders) {
-        ++stuck_on[holder.node];
-      }
-    }
-    Epoch least = kLastEpoch;
-    Epoch oldest_report = kLastEpoch;
-    for (const auto& [id, node] : layout.nodes()) {
-      const auto found = stuck_on.find(id);
-      if (layout.count_on(id) == (found == stuck_on.end() ? 0 : found->second)) continue;
-      const NodeReport* report = census.report(node);
-      if (report == nullptr) return {};
-      least = std::min(least, report->synced);
-      oldest_report = std::min(oldest_report, report->epoch);
-      for (const auto& [behind, epoch] : report->behind) {
-        const Range* range = layout.range(behind);
-        if (range == nullptr || (range->holder(id) != nullptr && !stuck.contains(behind))) {
-          least = std::min(least, epoch);
-        }
-      }
-    }
-    for (const Range* range : state.ranges_changed_after(oldest_report)) {
-      if (!stuck.contains(range->id)) least = std::min(least, synced(*range));
-    }
-    return least;
+  // With the copies that it has or is making.
+  bool keeps_up(const NodeReport& report, const Laggards& laggards) const {
+    return report.synced >= std::max(horizon.trim, laggards.overdue);
   }
 
   // A node that a new leader has not heard from yet gets the benefit of the doubt.
-  size_t lost_copies(const Range& range) const {
-    return std::ranges::count_if(range.holders, [&](const Holder& holder) {
+  bool has_lost_majority(const Range& range, const Laggards& laggards) const {
+    const size_t lost = std::ranges::count_if(range.holders, [&](const Holder& holder) {
       const NodeInfo& node = *layout.node(holder.node);
       const NodeReport* report = census.report(node);
-      return census.silence(node.id, now) >= settings.rehome_after ||
-             (report != nullptr && report->behind.contains(range.id) &&
+      if (is_lost(node.id)) return true;
+      if (report == nullptr) return false;
+      return (laggards.nodes.contains(node.id) && !keeps_up(*report, laggards)) ||
+             (report->behind.contains(range.id) &&
               (report->disk_failing || !census.holds(node, range.id)));
     });
+    return range.holders.size() - lost < majority_of(range.holders.size());
   }
 
   bool is_awaited() const {
@@ -104,8 +74,16 @@ struct Planner {
            std::ranges::any_of(layout.nodes() | std::views::values, awaits_trim);
   }
 
-  bool is_near_limit(uint64_t bytes) const {
-    return bytes > settings.untrimmed_limit(layout.nodes().size()) / 4 * 3;
+  bool is_near_limit(uint64_t bytes) const { return bytes > limit / 4 * 3; }
+
+  // The least epoch whose trim would free a quarter of the limit.
+  Epoch first_quarter() const {
+    uint64_t bytes = 0;
+    for (const CommittedChunk& chunk : state.chunks()) {
+      if (chunk.info.kind == ChunkKind::kBatches && (bytes += chunk.info.bytes) > limit / 4)
+        return chunk.epoch;
+    }
+    return horizon.epoch;
   }
 
   bool changes_pass(uint64_t most, Epoch through) const {
@@ -142,46 +120,61 @@ struct Planner {
            (std::ranges::any_of(layout.nodes() | std::views::keys, is_away) && keeps_too_much());
   }
 
-  // Repairing a large node takes longer than writes can wait, so its ranges are parked too, unless
-  // they are so many that repacking would save little.
-  std::set<RangeId> stuck_ranges() const {
-    const bool pressed =
-        horizon.untrimmed_bytes > settings.untrimmed_limit(layout.nodes().size()) / 2;
-    const bool cannot_wait = pressed || is_urgent();
-    std::set<RangeId> doubtful = layout.parked();
-    for (const auto& [id, node] : layout.nodes()) {
-      if (!cannot_wait) break;
-      const NodeReport* report = census.report(node);
-      if (census.silence(id, now) >= settings.rehome_after) {
-        std::ranges::transform(layout.ranges_on(id), std::inserter(doubtful, doubtful.end()),
-                               &Range::id);
-      } else if (report != nullptr) {
-        std::ranges::copy(report->behind | std::views::keys,
-                          std::inserter(doubtful, doubtful.end()));
-      }
+  // A node that is up and has not synced this epoch is left behind. It may then have to copy all
+  // its ranges again, so it is given what time there is.
+  Epoch overdue(const SyncPace& pace, Epoch least_synced) const {
+    if (is_near_limit(horizon.untrimmed_bytes)) {
+      const Epoch quarter = first_quarter();
+      return quarter <= pace.overdue(settings.suspect_after(), now) ? quarter : Epoch{};
     }
+    const Epoch due = pace.overdue(settings.rehome_after, now);
+    const bool matters = least_synced < due &&
+                         (is_awaited() || is_near_limit(horizon.parked_bytes) || keeps_too_much());
+    return matters ? due : Epoch{};
+  }
+
+  Laggards find_laggards(const SyncPace& pace, bool is_urgent) const {
+    const std::map<NodeId, Epoch> by_node = synced.by_node({});
+    Epoch least = kLastEpoch;
+    for (const auto& [id, epoch] : by_node) {
+      if (!layout.node(id)->left_behind) least = std::min(least, epoch);
+    }
+    const Epoch due = overdue(pace, least);
+    std::set<NodeId> nodes;
+    for (const auto& [id, epoch] : by_node) {
+      if (layout.node(id)->left_behind || epoch < due || is_cut_off(id) ||
+          (is_urgent && is_lost(id)))
+        nodes.insert(nodes.end(), id);
+    }
+    return {std::move(nodes), due};
+  }
+
+  std::set<RangeId> stuck_ranges(const Laggards& laggards, bool cannot_wait) const {
     std::set<RangeId> stuck;
-    std::set<RangeId> under_repair;
-    for (const RangeId id : doubtful) {
-      if (layout.range(id) == nullptr) continue;
+    for (const RangeId id : layout.parked()) {
       const Range& range = *layout.range(id);
-      const size_t lost = lost_copies(range);
-      if (range.holders.size() - lost < majority_of(range.holders.size()) ||
-          (range.parked_after && (lost > 0 || synced(range) < horizon.trim))) {
+      if (has_lost_majority(range, laggards) ||
+          synced.of_range(range, laggards.nodes) < horizon.trim)
         stuck.insert(id);
-      } else if (lost > 0) {
-        under_repair.insert(id);
-      }
     }
-    if (pressed && under_repair.size() * kFewRanges <= layout.ranges().size())
-      stuck.merge(under_repair);
+    if (!cannot_wait) return stuck;
+    std::set<NodeId> doubtful = laggards.nodes;
+    for (const auto& [id, node] : layout.nodes()) {
+      const NodeReport* report = census.report(node);
+      if (is_lost(id) || (report != nullptr && !report->behind.empty())) doubtful.insert(id);
+    }
+    for (const Range* range : synced.resting_on(doubtful)) {
+      if (has_lost_majority(*range, laggards)) stuck.insert(range->id);
+    }
     return stuck;
   }
 
   bool is_worthwhile(const Trim& trim) const {
     const auto& changes = state.changes();
     auto live = std::ranges::upper_bound(state.chunks(), trim.after, {}, &CommittedChunk::epoch);
-    return trim.stuck != layout.parked() ||
+    const auto is_new = [&](NodeId node) { return !layout.node(node)->left_behind; };
+    return trim.stuck != layout.parked() || !trim.caught_up.empty() ||
+           std::ranges::any_of(trim.left_behind, is_new) ||
            (state.is_purging() && layout.last_purge() <= trim.through) ||
            (trim.stuck.empty() && live != state.chunks().begin()) ||
            (live != state.chunks().end() && live->epoch <= trim.through) ||
@@ -190,17 +183,81 @@ struct Planner {
            changes_pass(kLargeChangeBytes, trim.through);
   }
 
-  std::optional<Trim> plan() const {
-    Trim trim{horizon.trim, horizon.epoch, layout.version(), stuck_ranges()};
-    trim.through = std::min(trim.through, synced_apart_from(trim.stuck));
-    // A node that holds no range yet may be copying one.
-    for (const auto& [id, node] : layout.nodes()) {
-      const NodeReport* report = census.report(node);
-      if (report == nullptr || census.silence(id, now) > settings.suspect_after()) continue;
-      trim.through = std::min(trim.through, report->synced);
+  std::optional<Trim> plan(SyncPace& pace) const {
+    pace.note(layout, census, horizon.untrimmed_bytes > limit / 4 || is_awaited(), now);
+    const bool urgent = is_urgent();
+    const Laggards laggards = find_laggards(pace, urgent);
+    Trim trim{horizon.trim, horizon.epoch, layout.version(),
+              stuck_ranges(laggards, urgent || horizon.untrimmed_bytes > limit / 2)};
+    const std::map<NodeId, Epoch> by_node = synced.by_node(trim.stuck);
+    for (const auto& [id, epoch] : by_node) {
+      const NodeReport* report = synced.live_report(id);
+      if (!laggards.nodes.contains(id)) {
+        trim.through = std::min(trim.through, epoch);
+      } else if (report != nullptr && keeps_up(*report, laggards)) {
+        // Otherwise its new copies would be outdated as they arrive.
+        trim.through = std::min(trim.through, report->synced);
+      }
+    }
+    for (const Range* range : synced.resting_on(laggards.nodes)) {
+      if (trim.through <= trim.after) break;
+      if (trim.stuck.contains(range->id)) continue;
+      trim.through = std::min(trim.through, synced.of_range(*range, laggards.nodes));
     }
     trim.through = std::max(trim.through, trim.after);
+    for (const auto& [id, node] : layout.nodes()) {
+      const auto own = by_node.find(id);
+      if (laggards.nodes.contains(id) && own != by_node.end() &&
+          (own->second < std::max(trim.through, laggards.overdue) || is_cut_off(id))) {
+        trim.left_behind.insert(id);
+      } else if (node.left_behind && synced.live_report(id) != nullptr) {
+        trim.caught_up.insert(id);
+      }
+    }
     return is_worthwhile(trim) ? std::optional(std::move(trim)) : std::nullopt;
+  }
+
+  // Those that the trim still waits for come first, and then those that are furthest behind.
+  std::string name_slowest() const {
+    const Epoch quarter = first_quarter();
+    std::vector<std::tuple<bool, Epoch, NodeId>> slow;
+    for (const auto& [id, epoch] : synced.by_node(layout.parked())) {
+      if (epoch < quarter) slow.emplace_back(bool{layout.node(id)->left_behind}, epoch, id);
+    }
+    std::ranges::sort(slow);
+    std::vector<std::string> names;
+    for (const auto& [is_left, epoch, id] : slow | std::views::take(kNodesNamed)) {
+      const NodeReport* report = synced.live_report(id);
+      std::string_view cause = "is slow";
+      if (report == nullptr) {
+        cause = "is down";
+      } else if (report->disk_failing) {
+        cause = "has a bad disk";
+      } else if (report->cut_off) {
+        cause = "reaches few other nodes";
+      } else if (report->synced >= quarter) {
+        cause = "lacks copies";
+      }
+      names.push_back(fmt::format("{} {}", layout.node(id)->address, cause));
+    }
+    if (slow.size() > names.size())
+      names.push_back(fmt::format("and {} more are behind", slow.size() - names.size()));
+    return names.empty() ? "no node is behind the others" : fmt::to_string(fmt::join(names, ", "));
+  }
+
+  std::vector<std::string> explain() const {
+    std::vector<std::string> reasons;
+    if (is_near_limit(horizon.untrimmed_bytes)) {
+      reasons.push_back(fmt::format(
+          "replicas have yet to save {} bytes, of the {} that max_untrimmed_bytes allows: {}",
+          horizon.untrimmed_bytes, limit, name_slowest()));
+    }
+    if (is_near_limit(horizon.parked_bytes)) {
+      reasons.push_back(fmt::format(
+          "{} bytes are kept for {} ranges with too few whole copies, whose writes stop at {}",
+          horizon.parked_bytes, layout.parked().size(), limit));
+    }
+    return reasons;
   }
 };
 
@@ -222,8 +279,14 @@ std::vector<const Range*> parked_before_purge(const Layout& layout) {
 }
 
 std::optional<Trim> plan_trim(const ClusterState& state, const Census& census,
-                              const ClusterSettings& settings, uint64_t memory, Time now) {
-  return Planner{state, census, settings, memory, now}.plan();
+                              const ClusterSettings& settings, uint64_t memory, Time now,
+                              SyncPace& pace) {
+  return Planner{state, census, settings, memory, now}.plan(pace);
+}
+
+std::vector<std::string> explain_trim(const ClusterState& state, const Census& census,
+                                      const ClusterSettings& settings, Time now) {
+  return Planner{state, census, settings, UINT64_MAX, now}.explain();
 }
 
 Epoch epoch_to_flush(const ClusterState& state) {

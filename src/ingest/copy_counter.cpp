@@ -39,7 +39,8 @@ Task<CopyCounter::Roll> CopyCounter::call_roll() {
 std::vector<NodeId> CopyCounter::whole_copies(const Range& range, const Roll& roll) const {
   std::vector<NodeId> nodes = those_present(range.nodes(), roll);
   std::erase_if(nodes, [&](NodeId node) {
-    return !census_.is_presumed_to_hold(*state_.layout().node(node), range);
+    const NodeInfo& holder = *state_.layout().node(node);
+    return holder.left_behind || !census_.is_presumed_to_hold(holder, range);
   });
   return nodes;
 }

@@ -68,8 +68,15 @@ Task<std::optional<Error>> ReplicaCheck::objection(TableId table, NextKey next_k
 // A replica that has not caught up since the start may be empty or old, and wait for lost chunks.
 bool ReplicaCheck::holds(TableId table, const KeyInterval& keys) const {
   if (host_ == nullptr) return false;
+  const auto can_catch_up = [&](const Replica& replica) {
+    const Epoch trim = std::max(trim_, view_.trim());
+    return replica.complete() >= trim ||
+           (view_.epoch() >= trim && view_.layout().table(table) != nullptr &&
+            view_.layout().range_at(table, replica.keys().begin).parked_after);
+  };
   const auto is_current = [&](const ReplicaPtr& each) {
-    return each->complete() >= joined_ && host_->unavailable_at(each->complete().next()) == nullptr;
+    return each->complete() >= joined_ && can_catch_up(*each) &&
+           host_->unavailable_at(each->complete().next()) == nullptr;
   };
   const std::vector<ReplicaPtr> replicas = host_->replicas_in(table, keys);
   return !replicas.empty() && std::ranges::all_of(replicas, is_current) &&
@@ -82,6 +89,7 @@ void ReplicaCheck::drop_own(Ranges& ranges) const {
 }
 
 Task<VouchForRanges::Reply> ReplicaCheck::vouch(VouchForRanges question) {
+  trim_ = std::max(trim_, question.trim);
   const auto ids = std::views::keys(question.ranges);
   VouchForRanges::Reply vouched(ids.begin(), ids.end());
   Ranges lacking = std::move(question.ranges);
@@ -192,10 +200,10 @@ Task<> ReplicaCheck::send_waiting(Peer peer) {
     line.waiting.pop_front();
     line.sent = env_.now();
     next.second.resolve(co_await attempt([&] {
-      return env_.rpc().call(
-          view_.address_of(peer.node),
-          VouchForRanges{std::move(next.first), view_.layout().version(), peer.for_its_cell},
-          kCallTimeout);
+      return env_.rpc().call(view_.address_of(peer.node),
+                             VouchForRanges{std::move(next.first), view_.layout().version(),
+                                            peer.for_its_cell, std::max(trim_, view_.trim())},
+                             kCallTimeout);
     }));
   }
   lines_.erase(peer);

@@ -22,8 +22,9 @@ struct VouchForRanges {
   Ranges ranges;
   Epoch layout_version;
   bool for_its_cell = false;  // It is to ask their holders.
+  Epoch trim;                 // The node may have been left behind, and not know it yet.
 
-  CW_FIELDS(ranges, layout_version, for_its_cell)
+  CW_FIELDS(ranges, layout_version, for_its_cell, trim)
 };
 
 class ReplicaCheck {
@@ -75,6 +76,7 @@ class ReplicaCheck {
   const ClusterSettings& settings_;
   ReplicaHost* host_ = nullptr;
   Epoch joined_;
+  Epoch trim_;  // The newest that a question has named.
   std::map<Peer, Line> lines_;
   Service service_;
   TaskGroup tasks_{Priority::kUrgent};

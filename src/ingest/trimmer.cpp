@@ -34,7 +34,12 @@ const CommittedChunk* next_shared_chunk(const ClusterState& state, ChunkRef last
 }  // namespace
 
 Trimmer::Trimmer(Env& env, Neighbours neighbours, const ClusterSettings& settings)
-    : env_(env), node_(neighbours), settings_(settings) {
+    : env_(env), node_(neighbours), settings_(settings), service_(env.rpc()) {
+  service_.serve<AskWhyWritesWait>([this](AskWhyWritesWait) {
+    if (!node_.member.is_leader())
+      throw Error(ErrorCode::kUnreachable, "{} does not lead the log", env_.address());
+    return explain_trim(node_.state, node_.census, settings_, env_.now());
+  });
   tasks_.spawn(trim_forever());
 }
 
@@ -48,9 +53,13 @@ Task<> Trimmer::trim_forever() {
 
 // True if it could go further at once.
 Task<bool> Trimmer::trim_once() {
-  if (!node_.member.is_leader()) co_return false;
+  if (!node_.member.is_leader()) {
+    pace_.reset();
+    co_return false;
+  }
+  if (!pace_) pace_.emplace(settings_);
   std::optional<Trim> trim =
-      plan_trim(node_.state, node_.census, settings_, env_.memory().limit(), env_.now());
+      plan_trim(node_.state, node_.census, settings_, env_.memory().limit(), env_.now(), *pace_);
   if (!trim) co_return false;
   const Epoch planned = trim->through;
   if (!trim->stuck.empty() && trim->through > trim->after) co_await repack(*trim);

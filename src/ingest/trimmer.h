@@ -11,6 +11,12 @@
 
 namespace chunkwise {
 
+// To the leader; anyone else throws kUnreachable. See explain_trim.
+struct AskWhyWritesWait : Empty {
+  static constexpr std::string_view kMethod = "ingest.ask_why_writes_wait";
+  using Reply = std::vector<std::string>;
+};
+
 class Trimmer {
  public:
   struct Neighbours {
@@ -37,7 +43,9 @@ class Trimmer {
   Env& env_;
   Neighbours node_;
   const ClusterSettings& settings_;
+  std::optional<SyncPace> pace_;  // While it leads.
   ChunkRef last_tried_;  // So that a chunk that cannot be had delays the division of no other.
+  Service service_;
   TaskGroup tasks_;
 };
 

@@ -115,8 +115,15 @@ TEST(Plan, MovesNothingForAFewKilobytesAndKeepsToItsBudget) {
     range.settled = false;
   }
   EXPECT_THAT(plan(world.layout, survey, {}, world.settings), IsEmpty());
-  world.sizes[table] = 10 * kGiB;
-  EXPECT_EQ(plan(world.layout, world.survey(), {}, world.settings, 7).size(), 7U);
+  world.sizes[table] = 2 * kGiB;
+  survey = world.survey();
+  const auto copies_to_new_node = [&] {
+    return std::ranges::count_if(plan(world.layout, survey, {}, world.settings),
+                                 [](const Action& action) { return !action.swaps.empty(); });
+  };
+  EXPECT_EQ(copies_to_new_node(), 2);
+  survey.nodes[NodeId{4}].backlog = 5;
+  EXPECT_EQ(copies_to_new_node(), 7);
 }
 
 TEST(Plan, ManySmallTablesAreEvenInTotal) {
@@ -492,7 +499,7 @@ TEST(Plan, ALoadThatSomeCellsReportFirstMovesNothing) {
   Planner planner(world.settings);
   Time now;
   const auto look = [&](std::vector<LayoutChange> changes, uint32_t loaded_cells) {
-    News news{.changes = std::move(changes), .max_commands = 1000, .now = now += 500ms};
+    News news{.changes = std::move(changes), .now = now += 500ms};
     news.survey.nodes = world.survey().nodes;
     for (const auto& [id, node] : world.layout.nodes()) {
       const bool has_it = node.cell.value <= loaded_cells;

@@ -112,6 +112,9 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
            RemoveTag{"q4", Epoch{5}},
            AgeTag{"q4", Epoch{5}, 6},
            PurgeTable{kTable, Epoch{5}},
+           ChangeRanges{{SplitRange{RangeId{4}, Epoch{4}, {Key{"m"}}},
+                         MergeRanges{RangeId{2}, Epoch{3}, RangeId{3}, Epoch{3}},
+                         MoveRange{RangeId{5}, Epoch{5}, {NodeId{9}}, {}}}},
            WithinRoom{7, "DropTable"},
            SetMaintenance{{NodeId{1}}, Maintenance{5000, 60}, Maintenance{4000, 30}},
            MakeChange{{attempt, "ann", kTable, Right::kWrite, 9}, "DropTable"}}) {

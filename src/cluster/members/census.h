@@ -45,13 +45,14 @@ struct NodeReport {
   bool may_leave =
       false;  // It is drained, has no jobs or results that anybody wants, and takes none.
   bool awaits_trim = false;  // Its part in a purge does, or a change that it was asked for.
+  bool cut_off = false;      // See Reach.
   // On its way to the leader, `replicas` may have only what has changed since version `since`.
   uint64_t version = 0;
   uint64_t since = 0;
   std::vector<RangeId> gone;
 
   CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind, chunks, has_all,
-            may_leave, awaits_trim, version, since, gone)
+            may_leave, awaits_trim, cut_off, version, since, gone)
 };
 
 class Census {

@@ -262,6 +262,10 @@ std::deque<ReplicaCopier::Source> ReplicaCopier::sources(TableId table,
 Task<> ReplicaCopier::copy_from(Source source, OpenCopy request) {
   const Address peer = view_.address_of(source.peer);
   auto [id, state, history, layout] = co_await env_.rpc().call(peer, request, 2s);
+  const NodeInfo* self = view_.layout().node(view_.self());
+  // Any other node holds the trim epoch for what it lacks, or has a reservation.
+  const auto hold =
+      self != nullptr && self->left_behind ? host_.hold_trim(state.complete) : nullptr;
   co_await log_.follow(history);
   // Otherwise this node might read the copy at a tag that the peer knows to have gone.
   if (view_.epoch() < layout) co_await with_timeout(kReadTimeout, view_.reach(layout));

@@ -91,6 +91,10 @@ class ReplicaHost {
   // hold the trim epoch back.
   void reserve(const Range& range, Time holds_until, Epoch promised);
 
+  // While the result is kept, the node reports that it has synced no more than this. So a copy that
+  // is on its way can still catch up when it has arrived.
+  [[nodiscard]] std::shared_ptr<void> hold_trim(Epoch epoch);
+
   // Scrubs the replicas of these keys soon.
   void suspect_damage(TableId table, const KeyInterval& keys);
 
@@ -184,6 +188,7 @@ class ReplicaHost {
   mutable std::optional<TableKeys> all_keys_;  // Of those that are not reserved.
   std::map<TableId, uint32_t> widened_;        // To this version of the schema.
   std::map<RangeId, Reservation> reservations_;
+  std::vector<std::weak_ptr<Epoch>> trim_holds_;
   std::set<RangeId> incomplete_;
   std::map<RangeId, std::set<NodeId>> offers_;
   std::map<RangeId, double> read_seconds_;

@@ -287,7 +287,10 @@ void ReplicaHost::report_whole(RangeId range, std::span<const ReplicaPtr> replic
     blocked = blocked || unavailable_at(replica->complete().next()) != nullptr;
     following = following && replica->complete() >= report.epoch;
   }
-  if (blocked || report.disk_failing || view_.layout().parked().contains(range)) {
+  // A copy that has only just arrived must not make the others seem outdated.
+  const bool is_unsaved =
+      !synced && std::ranges::any_of(trim_holds_, [](const auto& hold) { return !hold.expired(); });
+  if (blocked || is_unsaved || report.disk_failing || view_.layout().parked().contains(range)) {
     report.behind[range] = synced;
   } else {
     report.synced = std::min(report.synced, synced);
@@ -311,6 +314,13 @@ void ReplicaHost::report_range(RangeId id, NodeReport& report) const {
   report.behind[id] = {};
 }
 
+std::shared_ptr<void> ReplicaHost::hold_trim(Epoch epoch) {
+  std::erase_if(trim_holds_, [](const auto& hold) { return hold.expired(); });
+  auto hold = std::make_shared<Epoch>(epoch);
+  trim_holds_.push_back(hold);
+  return hold;
+}
+
 Task<NodeReport> ReplicaHost::report() const {
   NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), cannot_sync()};
   for (const auto& [id, reservation] : reservations_) {
@@ -319,6 +329,11 @@ Task<NodeReport> ReplicaHost::report() const {
     const Range* range = view_.layout().range(id);
     if (range == nullptr || range->parked_after || env_.now() > reservation.holds_until) continue;
     report.synced = std::min(report.synced, synced(*range, reservation.since));
+  }
+  for (const auto& weak : trim_holds_) {
+    const std::shared_ptr<Epoch> hold = weak.lock();
+    if (hold && *hold >= view_.trim() && !report.disk_failing)
+      report.synced = std::min(report.synced, *hold);
   }
   // Ranges that replace others meanwhile have higher ids, so no keys are passed over.
   size_t count = 0;

@@ -256,8 +256,8 @@ struct ReplicaTicket {
 };
 
 // A move, a repair or a change in the number of copies. Refused if a ticket's node has restarted,
-// or its copy is below the trim epoch. A dead holder stops trimming, so when there is no spare node
-// it may be removed without a replacement, as long as a majority of the usual copies is left.
+// or its copy is below the trim epoch. A holder may be removed without a replacement, as long as a
+// majority of the usual copies is left on nodes that have not been left behind.
 struct MoveRange {
   static constexpr std::string_view kName = "MoveRange";
   RangeId range;
@@ -266,6 +266,16 @@ struct MoveRange {
   std::vector<ReplicaTicket> added;
 
   CW_FIELDS(range, version, removed, added)
+};
+
+// Runs each of these by itself, in one epoch, and passes over those that are refused. A range that
+// one has made or moved has that epoch as its version.
+struct ChangeRanges {
+  static constexpr std::string_view kName = "ChangeRanges";
+  using Change = std::variant<SplitRange, MergeRanges, MoveRange>;
+  std::vector<Change> changes;
+
+  CW_FIELDS(changes)
 };
 
 struct BatchInfo {
@@ -462,20 +472,27 @@ struct DisownChunks {
 };
 
 // Every holder in the layout of `layout_version` has synced `through`, but for those of the `stuck`
-// ranges. The trim epoch stops short of what any later holder brought along.
+// ranges and those `left_behind`, which are a minority of each range's. The trim epoch stops short
+// of what any later holder brought along. See NodeInfo::left_behind.
 //
 // Stuck ranges are parked, and other ranges no longer are. `kept` then takes the place of the
 // trimmed chunks: it is everything for the stuck ranges in (after, through], in order.
 struct Trim {
-  static constexpr std::string_view kName = "Trim.2";
+  static constexpr std::string_view kName = "Trim.5";
   Epoch after;  // The trim epoch that it replaces.
   Epoch through;
   Epoch layout_version;
   std::set<RangeId> stuck;
   std::vector<CommittedChunk> kept;
   std::vector<Witnesses> witnesses;
+  std::set<NodeId> left_behind;
+  std::set<NodeId> caught_up;
 
-  CW_FIELDS(after, through, layout_version, stuck, kept, witnesses)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(after, through, layout_version, stuck, kept, witnesses);
+    if (archive.format() > 4) archive(left_behind, caught_up);
+  }
 };
 
 // For each user, the oldest snapshot in use. It is kept of all tables that the user may read.
@@ -594,7 +611,7 @@ using Command =
                  PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
                  FinishCheckedLoad, UnlessHeld, GiveUpRanges, SetMaintenance, AddStream,
                  RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable, WithinRoom,
-                 StageUsers>;
+                 StageUsers, ChangeRanges>;
 
 // The command, but refused unless the permit's user, if any, still has its right and its token.
 Command if_allowed(const ClientChange& permit, Command command);

@@ -216,6 +216,7 @@ class ClusterState final : public StateMachine {
   void run(const EndAttempt& end, CommandResult& result);
   void run(const AbandonLoad& abandon, CommandResult& result);
   void run(const RehomeChunks& rehome, CommandResult& result);
+  void run(const ChangeRanges& all, CommandResult& result);
   void run(const Trim& trim, CommandResult& result);
   void run(const RenewLease& renew, CommandResult& result);
   void run(const AdvanceRetention& advance, CommandResult& result);

@@ -26,6 +26,24 @@ void divide(std::vector<CommittedChunk>& chunks, std::span<const CommittedChunk>
   chunks.insert(chunks.erase(whole), kept.begin() + 1, kept.end());
 }
 
+// The nodes that the trim leaves behind, or finds to have caught up.
+LayoutChange change_of_standing(const Layout& layout, const Trim& trim, Epoch epoch) {
+  LayoutChange change;
+  for (const NodeId id : trim.left_behind) {
+    const NodeInfo* node = layout.node(id);
+    if (node == nullptr || node->left_behind) continue;
+    CW_PROBE("cluster.node_left_behind");
+    change.nodes.emplace_back(*node).left_behind = epoch;
+  }
+  for (const NodeId id : trim.caught_up) {
+    const NodeInfo* node = layout.node(id);
+    if (node == nullptr || !node->left_behind || node->left_behind > trim.layout_version) continue;
+    CW_PROBE("cluster.node_caught_up");
+    change.nodes.emplace_back(*node).left_behind = {};
+  }
+  return change;
+}
+
 }  // namespace
 
 Feed ClusterState::read_feed(const ReadFeed& request) const {
@@ -88,10 +106,21 @@ bool ClusterState::is_parked(const TableKeys& keys, Epoch after) const {
   return !keys.empty();
 }
 
+void ClusterState::run(const ChangeRanges& all, CommandResult& /*result*/) {
+  for (const ChangeRanges::Change& change : all.changes) {
+    try {
+      change_layout(std::visit(rules(), change));
+    } catch (const Error&) {
+      CW_PROBE("cluster.one_of_many_changes_refused");
+    }
+  }
+}
+
 void ClusterState::run(const Trim& trim, CommandResult& /*result*/) {
   check_trim(trim);
   const Epoch through = std::max(trim.after, safe_trim_epoch(trim));
   park(trim);
+  change_layout(change_of_standing(layout_, trim, epoch()));
 
   auto& chunks = writes_.chunks;
   std::vector<CommittedChunk> kept(chunks.begin(), first_after(chunks, trim.after));
@@ -124,10 +153,19 @@ void ClusterState::check_trim(const Trim& trim) const {
   const auto is_in_time = [&](const CommittedChunk& chunk) {
     return chunk.info.kind != ChunkKind::kParked || !is_too_late(chunk.info);
   };
+  // It may have lost one of the copies that the trim counts on.
+  const auto rests_on_laggard = [&](const Range* range) {
+    return range->holders.size() < kCopies && !trim.stuck.contains(range->id) &&
+           std::ranges::any_of(
+               range->holders,
+               [&](const Holder& holder) { return trim.left_behind.contains(holder.node); });
+  };
   if (trim.after != horizon().trim || !std::ranges::all_of(trim.stuck, is_unchanged) ||
       !std::ranges::all_of(layout_.parked(), is_unchanged) ||
       !std::ranges::all_of(trim.witnesses, is_stored) ||
-      !std::ranges::all_of(trim.kept, is_in_time)) {
+      !std::ranges::all_of(trim.kept, is_in_time) ||
+      (!trim.left_behind.empty() &&
+       std::ranges::any_of(ranges_changed_after(trim.layout_version), rests_on_laggard))) {
     throw Error(ErrorCode::kStale, "the cluster has changed since the trim was planned");
   }
 }

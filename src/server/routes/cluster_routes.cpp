@@ -1,6 +1,7 @@
 #include "base/probe.h"
 #include "cluster/pools.h"
 #include "ingest/copy_counter.h"
+#include "ingest/trimmer.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -24,6 +25,7 @@ Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down) {
                      {"machine", node.machine},
                      {"up", !down.contains(id)},
                      {"disk_failing", view.failing_disks().contains(id)},
+                     {"left_behind", bool{node.left_behind}},
                      {"draining", node.draining},
                      {"maintenance_until", describe_end(node.maintenance)},
                      {"log_only", node.dedicated},
@@ -86,9 +88,10 @@ Task<typename Question::Reply> ask_counter(const ApiCall& call, Question questio
 }
 
 // Null if the leader does not answer.
-Task<Json> count_short_ranges(const ApiCall& call) {
-  auto count = co_await attempt(ask_counter(call, CountShortRanges{}));
-  co_return count.ok() ? Json(*count) : Json(nullptr);
+template <class Question>
+Task<Json> ask_or_null(const ApiCall& call, Question question) {
+  auto reply = co_await attempt(ask_counter(call, question));
+  co_return reply.ok() ? Json(*reply) : Json(nullptr);
 }
 
 // What is wrong with this node itself, if anything.
@@ -140,7 +143,11 @@ Task<HttpResponse> status(ApiCall& call) {
         return member.address != call.context.env.address();
       });
   Json short_ranges;
-  if (serving) short_ranges = co_await count_short_ranges(call);
+  Json holding_writes;
+  if (serving) {
+    short_ranges = co_await ask_or_null(call, CountShortRanges{});
+    if (!short_ranges.is_null()) holding_writes = co_await ask_or_null(call, AskWhyWritesWait{});
+  }
   const std::set<NodeId> down = co_await call.context.inquirer.find_down_nodes();
   const Json tags = co_await describe_tags(call.context);
   const ClusterView& view = store.view();
@@ -157,6 +164,7 @@ Task<HttpResponse> status(ApiCall& call) {
                          {"wanted_voters", wanted_voters(view.layout(), can_store)},
                          {"copies", view.layout().copies()},
                          {"ranges_short_of_copies", short_ranges},
+                         {"holding_writes", holding_writes},
                          {"tags", tags}});
   co_await add_ranges(call, "ranges_without_majority", view.ranges_without_majority(down), listing);
   co_await add_ranges(call, "ranges_lost", view.lost_ranges(), listing);
