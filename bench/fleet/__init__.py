@@ -10,6 +10,7 @@ drive.py    one process's share of the jobs and writes
 tend.py     beside each node: its costs, and the faults that it is to suffer
 report.py   waits and faults
 costs.py    what each role sends and spends
+tails.py    when the nodes of each round finished, and why some were last
 verify.py   answers against exact_answers
 plots.py    the figures in the docs
 """

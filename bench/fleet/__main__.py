@@ -12,7 +12,7 @@ from rig.dataset import Dataset
 from rig.target import Target
 from rig.users import add_users_option
 
-from . import costs, load, logbook, report, verify
+from . import costs, load, logbook, report, tails, verify
 from .drive import Driver
 from .plan import Plan
 from .tend import Tender
@@ -76,6 +76,9 @@ def print_report(entries: logbook.Entries, detailed: list[str]) -> None:
         if phase.name in detailed:
             report.print_jobs(entries, phase)
             costs.print_methods(entries, number)
+    costs.print_time(entries)
+    if entries["traced"]:
+        tails.print_tails(entries)
     report.print_hot_range(entries)
     report.print_failures(entries)
 

@@ -77,6 +77,22 @@ def print_costs(entries: Entries) -> None:
     print_table(["mean / most", *heading], rows)
 
 
+def print_time(entries: Entries) -> None:
+    """The mean machine's time. `others` is the kernel and other programs, such as a tunnel."""
+    rows = []
+    spells = spells_of(entries)
+    for number, phase in enumerate(phases_of(entries)):
+        if spells[number]:
+            jobs, node, host, disk, idle = (
+                statistics.fmean(spell.share(name) for spell in spells[number])
+                for name in ("jobs", "node", "host", "disk", "idle")
+            )
+            parts = jobs, node, 100 - jobs - node - host - idle, host, disk, idle - disk
+            rows.append([phase.name, *(f"{part:.1f}" for part in parts)])
+    heading = ["jobs", "node", "others", "taken by the host", "waiting for the disk", "idle"]
+    print_table(["% of the time", *heading], rows)
+
+
 def _mean_and_most(values: Sequence[float]) -> str:
     most = f" / {max(values):,.0f}" if len(values) > 1 else ""
     return f"{statistics.fmean(values):,.0f}{most}"

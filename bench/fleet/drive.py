@@ -8,24 +8,28 @@ import random
 import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from functools import partial
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Any
 
 import chunkwise
 from rig.dataset import Dataset
 from rig.ingest import BATCH_INTERVAL, WRITE_TIMEOUT
 from rig.target import Target
-from rig.traffic import JOBS, Run, draw_job, draw_params, run_job
+from rig.traffic import JOBS, Run, draw_job, draw_params, is_interactive, run_job
 from rig.users import Users
 
 from .logbook import Logbook
 from .plan import Phase, Plan, sleep_until
+from .tails import fetch_rounds
 
 MOST_ARRIVALS_IN_FLIGHT = 256
 KEPT_SHARE = 0.02  # Of the answers, for checking. The slowest of each job and phase is kept too.
+MOST_KEPT_BYTES = 100_000
 STATUS_INTERVAL = 2.0
+TRACED_SPAN = 10.0  # The last seconds of a phase. Nodes may have forgotten earlier jobs.
+TRACED_DELAY = 3.0  # For the phase's other jobs to end.
 
 
 def plain(value: Any) -> Any:
@@ -38,7 +42,8 @@ def plain(value: Any) -> Any:
 def _kept(run: Run) -> dict[str, object]:
     if run.job in JOBS:
         return {"params": run.params, "value": plain(run.value)}
-    return {"value": base64.b64encode(pickle.dumps(run)).decode()}
+    kept = pickle.dumps(replace(run, receipt={"snapshot": run.snapshot}))
+    return {"value": base64.b64encode(kept).decode()} if len(kept) <= MOST_KEPT_BYTES else {}
 
 
 def _run_together(tasks: list[Callable[[], None]]) -> None:
@@ -64,12 +69,13 @@ class Driver:
         self._nodes, self._part, self._parts = nodes, part, parts
         self._rng = random.Random(f"{dataset.seed} {part} {plan.phases[0].begin}")
         self._slowest: dict[tuple[str, str], float] = {}
+        self._traceable: list[dict[str, Any]] = []
 
     def run_jobs(self, log: Logbook, users: int) -> None:
         self._log = log
         slots = self._mine(max(phase.in_flight for phase in self._plan.phases))
         tasks: list[Callable[[], None]] = [partial(self._keep_in_flight, slot) for slot in slots]
-        tasks.append(self._arrive)
+        tasks += [self._arrive, self._trace]
         if self._part == 0:
             table = asdict(self._dataset)
             table["table_kind"] = table.pop("kind")  # An entry has a kind of its own.
@@ -134,6 +140,27 @@ class Driver:
         if is_slowest:
             self._slowest[phase.name, job] = wait
         self._log.add("job", job=job, due=round(due, 4), wait=round(wait, 4), **fields)
+        is_recent = phase.end - TRACED_SPAN < due + wait < phase.end
+        if phase.traced and is_recent and not run.error and is_interactive(job):
+            self._traceable.append({"id": run.id, "job": job, "due": due, "wait": wait})
+
+    def _trace(self) -> None:
+        node = self._target.transport()
+        for phase in (phase for phase in self._plan.phases if phase.traced):
+            sleep_until(phase.end + TRACED_DELAY)
+            jobs, self._traceable = self._traceable, []
+            drawn = self._rng.sample(jobs, min(phase.traced, len(jobs)))
+            slowest = sorted(jobs, key=itemgetter("wait"))[-1:]
+            for number, job in enumerate(slowest + drawn):
+                try:
+                    rounds = list(fetch_rounds(node, job["id"], job["due"]))
+                except chunkwise.Error as error:
+                    print(f"job {job['id']} could not be traced: {error}")
+                    continue
+                is_slowest = number < len(slowest)
+                self._log.add(
+                    "traced", phase=phase.name, is_slowest=is_slowest, rounds=rounds, **job
+                )
 
     def _crews(self) -> list[Crew]:
         crews, first = [], 0
@@ -203,6 +230,9 @@ def _summary(receipt: Mapping[str, Any]) -> dict[str, object]:
     return {
         "seconds": {name: round(value, 4) for name, value in seconds.items()},
         "rounds": sum(each["rounds"] for each in passes),
+        "steps": receipt["serial"]["steps"],
+        "nanoseconds": receipt["costs"]["nanoseconds"],
+        "records": receipt["costs"]["records"],
         "nodes": max((each["nodes"] for each in passes), default=0),
         "dropped": sum(each["dropped"] for each in passes),
     }

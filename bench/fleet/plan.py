@@ -23,6 +23,7 @@ class Phase:
     timeout: float = JOB_TIMEOUT
     writes: float = 0.0  # Records a second for each node.
     hot_writes: float = 0.0  # Records a second in all, to one account.
+    traced: int = 0  # Each process asks about so many of the last jobs. Let an idle phase follow.
     slow_every: int = 0  # Every Nth machine gives half of a core to a busy loop.
     fault: str = ""  # "kill" or "pause", and then a role of tend.py.
     calm: float = 8.0  # Seconds before the fault,

@@ -41,6 +41,20 @@ def roles_of(counters: Entry) -> set[str]:
     return {role for role, holds in has.items() if holds}
 
 
+def _times_of(process: Path) -> list[int]:
+    """Its own ticks in user code and in the kernel, and those of its ended children."""
+    return [int(word) for word in (process / "stat").read_text().rpartition(")")[2].split()[11:15]]
+
+
+def _ticks_of_family(process: Path) -> int:
+    ticks = 0
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        ticks += sum(_times_of(process))
+        for children in process.glob("task/*/children"):
+            ticks += sum(_ticks_of_family(process.parent / n) for n in children.read_text().split())
+    return ticks
+
+
 @dataclass(frozen=True)
 class Tender:
     node: Transport
@@ -71,7 +85,7 @@ class Tender:
         pid = int(self.pid_file.read_text())
         process = Path(f"/proc/{pid}")
         status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
-        own_ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
+        own_ticks = sum(_times_of(process)[:2])
         ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
         log.add(
             "costs",
@@ -90,8 +104,10 @@ class Tender:
             ticks={
                 "all": sum(ticks),
                 "idle": ticks[3] + ticks[4],
-                "jobs": ticks[1],  # Drivers and workers are the only processes that are nice.
-                "node": sum(map(int, own_ticks)),
+                "disk": ticks[4],  # A part of the idle time.
+                "jobs": _ticks_of_family(process) - own_ticks,
+                "node": own_ticks,
+                "host": ticks[7],
             },
             memory=int(status["RssAnon"].split()[0]) << 10,
             disk=shutil.disk_usage(self.folder).used,

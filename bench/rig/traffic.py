@@ -37,6 +37,7 @@ class Run:
     value: Any = None
     error: str | None = None
     receipt: Mapping[str, Any] | None = None
+    id: str | None = None
 
     @property
     def snapshot(self) -> int:
@@ -88,6 +89,7 @@ def run_job(
         run.error = f"{type(error).__name__}: {error}"
     run.finished = time.monotonic()
     run.seconds, run.receipt = run.finished - started, submitted.receipt
+    run.id = submitted.id
     return run
 
 

@@ -284,6 +284,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
              {job_began, Time(Duration(round.began_nanoseconds))}},
             {context_.results, space}};
   work.trace = context_.traces.begin(order, parts);
+  work.trace->arrived = arrival;
   answer.tiles = kept_.take(round, order.share, parts);
   const bool has_reused = !answer.tiles.empty();
   const Time planning = context_.env.now();
@@ -321,6 +322,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   }
   if (answer.refusals.empty() && !answer.is_instalment) work.claim.note_answered();
   if (work.joins > 0) context_.programs.observe_merge(round, work.saved_bytes / work.joins);
+  work.trace->answered = context_.env.now();
 }
 
 Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round) {

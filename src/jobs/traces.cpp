@@ -12,6 +12,7 @@ constexpr size_t kMostPieces = 128;
 }  // namespace
 
 void ShareTrace::add(PieceTrace piece, double piece_cost) {
+  started = std::min(started.value_or(piece.began), piece.began);
   cost_done += piece_cost;
   records += piece.records;
   if (++piece_count <= kMostPieces) pieces.push_back(std::move(piece));

@@ -32,6 +32,9 @@ struct ShareTrace {
   TableId table;
   // The job's. Nodes' clocks differ, but each knows this moment to within a message's delay.
   Time deadline;
+  Time arrived;
+  std::optional<Time> started;   // Its first piece.
+  std::optional<Time> answered;  // Never, if it failed or was given up.
   double cost = 0;
   double cost_done = 0;
   uint64_t records = 0;

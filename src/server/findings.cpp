@@ -1,6 +1,7 @@
 #include "server/findings.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/time/clock.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -83,6 +84,12 @@ Json describe_share(const ClusterView& view, const jobs::ShareTrace& share, size
   return json;
 }
 
+// In Unix time, by this node's clock.
+Json describe_moment(std::optional<Time> moment, Time now) {
+  if (!moment) return nullptr;
+  return absl::ToDoubleSeconds(absl::Now() - absl::UnixEpoch()) - to_seconds(now - *moment);
+}
+
 std::vector<Finding> find_shares(ApiContext& context, const Inquiry& inquiry) {
   const ClusterView& view = context.store.view();
   const auto shares = context.jobs.traces().of(inquiry.job);
@@ -91,7 +98,11 @@ std::vector<Finding> find_shares(ApiContext& context, const Inquiry& inquiry) {
   std::vector<Finding> found;
   found.reserve(shares.size());
   for (const jobs::ShareTrace* share : shares) {
+    if (inquiry.round != 0 && share->round > inquiry.round) continue;
     Json json = describe_share(view, *share, most);
+    json["arrived"] = describe_moment(share->arrived, context.env.now());
+    json["started"] = describe_moment(share->started, context.env.now());
+    json["answered"] = describe_moment(share->answered, context.env.now());
     if (share->round == shares.back()->round) json["lines"] = describe_costly_lines(share->costs);
     found.push_back({static_cast<int64_t>(share->round), to_text(json)});
   }

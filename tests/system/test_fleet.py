@@ -1,5 +1,6 @@
 """The benchmark for separate machines, on local processes. Its checker is itself checked here."""
 
+import itertools
 import os
 import random
 import subprocess
@@ -7,11 +8,13 @@ import sys
 import time
 from pathlib import Path
 
-from fleet import logbook, verify
+import chunkwise
+from fleet import logbook, tails, verify
 from fleet.drive import plain
 from rig.dataset import Dataset
 from rig.ingest import WriteLog
 from rig.reference import Snapshot, columns_read_by, identical
+from rig.target import Target
 from rig.traffic import JOBS, draw_params
 from wide import catalog
 
@@ -114,3 +117,38 @@ def test_a_plan_of_the_wide_set_runs_and_its_answers_are_checked(start_cluster, 
     report = finish(fleet("report", logs=tmp_path / "logs", phases="alone"))
     assert "small state" in report and names[0] in report and "\n0 of " in report, report
     assert verify.verify(logbook.read(tmp_path / "logs"), each=1)
+
+
+def test_the_rounds_of_a_job_are_fetched_with_their_times(start_cluster):
+    cluster = start_cluster(3)
+    table, _ = Dataset(records=50_000, seed=5).load(cluster.connect())
+    source = "def f(rows): return [sum(1 for t in rows if t.mcc > n) for n in (1, 5000)]"
+    due = time.time()
+    job = table.submit(chunkwise.Source(source, "f"))
+    job.result()
+    wait = time.time() - due
+    node = Target(cluster.folder, [cluster.nodes[0]["address"]]).transport()
+    rounds = [one["shares"] for one in tails.fetch_rounds(node, job.id, due)]
+    assert len(rounds) == sum(each["rounds"] for each in job.receipt["passes"]) >= 2
+    for _, arrived, started, answered, _, _ in itertools.chain(*rounds):
+        assert 0 < arrived <= started < answered < 1e6 * wait
+
+
+def test_a_rounds_tail_is_put_down_to_its_cause():
+    usual = [tails.Share(node, 1, 1, 2, 1, 100) for node in range(10)]
+    odd_ones = {
+        "came late": tails.Share(10, 4, 4, 5, 1, 100),
+        "queued": tails.Share(10, 1, 4, 5, 1, 100),
+        "shared its core": tails.Share(10, 1, 1, 5, 1, 100),
+        "more records": tails.Share(10, 1, 1, 5, 4, 400),
+        "slower records": tails.Share(10, 1, 1, 5, 4, 100),
+    }
+    for cause, odd in odd_ones.items():
+        assert tails.lateness([*usual, odd]) == {**dict.fromkeys(odd_ones, 0), cause: 3}
+    assert tails.timeline(7, [[*usual, odd]]) == {
+        "to the first round": 1,
+        "until half finish": 1,
+        "until 90%": 0,
+        "until the last": 3,
+        "after the last round": 2,
+    }

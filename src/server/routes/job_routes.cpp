@@ -381,7 +381,10 @@ Task<HttpResponse> show_job(ApiCall& call) {
 Task<HttpResponse> job_shares(ApiCall& call) {
   const JobName name = name_job(call, call.subject);
   co_await ask_job(call, DescribeJob{name});
-  const Inquiry inquiry{.topic = Topic::kShares, .limit = kMostSharesShown, .job = name.job};
+  const Inquiry inquiry{.topic = Topic::kShares,
+                        .limit = kMostSharesShown,
+                        .job = name.job,
+                        .round = call.number("last_round").value_or(0)};
   co_return (co_await call.context.inquirer.ask_all(inquiry)).to_response("shares");
 }
 

@@ -93,7 +93,7 @@ constexpr ApiRoute kRoutes[] = {
     {"GET", "/v1/jobs", routes::list_jobs, kUser, kQuiet, "user table limit"},
     {"GET", "/v1/jobs/*", routes::show_job, kUser},
     {"GET", "/v1/jobs/*/result", routes::job_result, kUser, kQuiet, "progress", kLongestWait},
-    {"GET", "/v1/jobs/*/shares", routes::job_shares, kUser},
+    {"GET", "/v1/jobs/*/shares", routes::job_shares, kUser, kQuiet, "last_round"},
     {"POST", "/v1/jobs/*/cancel", routes::cancel_job, kUser, kAudited},
 };
 
