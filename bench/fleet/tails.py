@@ -113,7 +113,7 @@ def states(shares: Round) -> dict[str, float]:
 
 def lateness(shares: Round) -> dict[str, float]:
     """Why the last share ended after the median one, in seconds for each of CAUSES."""
-    pace = statistics.median(share.computed / max(share.records, 1) for share in shares)
+    pace = sum(share.computed for share in shares) / max(sum(s.records for s in shares), 1)
 
     def parts(share: Share) -> list[float]:
         at_usual_pace = share.records * pace

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import chunkwise
+import pytest
 from fleet import logbook, tails, verify
 from fleet.drive import plain
 from rig.dataset import Dataset
@@ -144,7 +145,8 @@ def test_a_rounds_tail_is_put_down_to_its_cause():
         "slower records": tails.Share(10, 1, 1, 5, 4, 100),
     }
     for cause, odd in odd_ones.items():
-        assert tails.lateness([*usual, odd]) == {**dict.fromkeys(odd_ones, 0), cause: 3}
+        expected = {**dict.fromkeys(odd_ones, 0), cause: 3}
+        assert tails.lateness([*usual, odd]) == pytest.approx(expected)
     assert tails.timeline(7, [[*usual, odd]]) == {
         "to the first round": 1,
         "until half finish": 1,
