@@ -103,6 +103,8 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 ## The splitter: plans
 
+- [A folder for each stage, and a record of plans](folders-and-recorded-plans.md)
+- [Chunks in other orders](chunks-in-other-orders.md)
 - [Repairs and float sums across many pieces](repair-rounds.md)
 - [Float sums with one scan](kept-addends.md)
 - [Float addends that grew with the cluster](addends-at-scale.md)
@@ -239,6 +241,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [What fed on itself in large clusters](feedback-at-scale.md)
 - [Some nodes took every table for empty](a-table-that-seemed-empty.md)
 - [300 users on 1,000 machines](one-thousand-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The last check of release 0.4](last-check-of-0-4.md)
 - [Generating jobs where mechanisms meet](mixed-jobs.md)
 - [The speed of releases 0.1 and 0.2](figures-of-0-1-and-0-2.md)

@@ -39,6 +39,8 @@ NEWER_VERSION = f"3.{sys.version_info.minor}" if sys.version_info >= (3, 12) els
 ANSWER_SECONDS = 300
 NEVER_HELD = 10**9  # A threshold for holding that no test's state reaches.
 SWITCHED_OFF = os.environ.get("CHUNKWISE_WITHOUT", "").split(",")
+# The probes of what a job must wait for, one after another.
+STEPS = ["a round was run", "a page was read", "the longest lane grew", "gathered a scratch table"]
 USUAL_CAPS = 2**63  # A `cap` that lowers none of the caps of size.
 
 
@@ -52,6 +54,7 @@ class Run:
     programs: list
     probes: dict
     collections: list  # What became of each large one.
+    scratch_rows: int  # Written for scratch tables.
     exception: tuple = None  # type, message, traceback
     failure: tuple = None  # the error's name, message
 

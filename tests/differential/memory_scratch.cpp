@@ -20,6 +20,7 @@ RowRun MemoryScratch::write_run(RunRows given) {
     rows.append(batch.view(given.schema), 0, batch.size);
   }
   const RowRun run{{{1}, ++last_id_}, rows.size, rows.byte_size()};
+  rows_written_ += rows.size;
   runs_[run.id] = std::move(rows);
   return run;
 }

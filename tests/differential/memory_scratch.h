@@ -28,6 +28,7 @@ class MemoryScratch : public ScratchSpace {
   void drop_runs() override { runs_.clear(); }
 
   Opened open(const Source& source);
+  uint64_t rows_written() const { return rows_written_; }
 
  private:
   MemoryTable& table_of(ScratchId id);
@@ -37,6 +38,7 @@ class MemoryScratch : public ScratchSpace {
   std::map<ScratchId, MemoryTable> tables_;
   std::set<ScratchId> whole_keys_;
   uint64_t last_id_ = 0;
+  uint64_t rows_written_ = 0;
 };
 
 }  // namespace chunkwise

@@ -26,7 +26,7 @@ class RandomLink : public TableLink {
   Page read_page(const PageRequest& request) override;
   uint64_t rough_size() const override { return table_.size() * options_.scale; }
   Bytes machine_code(const Bytes& program) override { return compiled(program).object; }
-  ScratchSpace* scratch() override { return &scratch_; }
+  MemoryScratch* scratch() override { return &scratch_; }
 
   // The text of each distinct program that ran.
   const std::vector<std::string>& programs() const { return programs_; }

@@ -85,6 +85,7 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
                    request["seed"].cast<uint64_t>() % 3 != 1, request["scale"].cast<uint64_t>()});
   py::dict reply = describe(run_job(job, link));
   reply["programs"] = link.programs();
+  reply["scratch_rows"] = link.scratch()->rows_written();
   return reply;
 }
 

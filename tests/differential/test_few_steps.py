@@ -7,8 +7,6 @@ import harness
 import pytest
 from tables import Table
 
-STEPS = ["a round was run", "a page was read", "the longest lane grew", "gathered a scratch table"]
-
 
 def hot_table():
     r = random.Random(1)
@@ -47,7 +45,7 @@ def job(txns):
 
 def steps_of(body, **options):
     probes = probes_of(body, **options)
-    return sum(probes.get(step, 0) for step in STEPS)
+    return sum(probes.get(step, 0) for step in harness.STEPS)
 
 
 BY_KEY = {

@@ -1,3 +1,1 @@
 """A week of requests to a payments firm's teams. Weights and labels are model-labelled."""
-
-HELD_BACK = True
