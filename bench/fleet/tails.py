@@ -125,7 +125,7 @@ def lateness(shares: Round) -> dict[str, float]:
             share.computed - at_usual_pace,
         ]
 
-    usual = map(statistics.median, zip(*map(parts, shares)))
+    usual: list[float] = [statistics.median(column) for column in zip(*map(parts, shares))]
     return {cause: own - other for cause, own, other in zip(CAUSES, parts(shares[-1]), usual)}
 
 
@@ -162,7 +162,8 @@ def print_tails(entries: Entries) -> None:
     least = max(2, WIDE * entries["run"][0]["nodes"])
     seen = [_shares(one) for job in entries["traced"] for one in job["rounds"]]
     errors = clock_errors([shares for shares in seen if len(shares) >= least])
-    jobs, wide = defaultdict(list), defaultdict(list)
+    jobs = defaultdict(list)
+    wide: dict[str, list[Round]] = defaultdict(list)
     for job in entries["traced"]:
         label = f"{job['phase']}: {'slowest' if job['is_slowest'] else 'at random'}"
         corrected = (
