@@ -11,5 +11,6 @@
 **Siblings.** A named tuple that `tuple.__new__` had made with other items than its fields lost some, or was read past its end. An entry of `__dict__` behind a property or a slot went through that on arrival.
 A dtype arrived as a copy, an array that was read-only or not aligned lost that, and Arrow's chunks were joined. A large `predict` sent its rows by plain pickle.
 A `Timestamp` of a time that its zone skips came back an hour later. A bare `object()` in an array arrived as another, and `is` took the copy of a time or of NumPy's number for another object.
+An attribute that a loop set on a `string.Template` or a network was lost, as the analysis took such a store always to raise.
 
 **Tests.** `tests/client/test_package_rows.py` and `tests/differential/test_odd_values.py`.

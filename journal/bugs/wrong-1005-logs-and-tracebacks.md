@@ -21,6 +21,8 @@ So levels and `propagate` are followed in the job, and formats, filters and file
 The sent text is not enough, as the client edits it: a lambda gains an assignment, and `super()` its arguments. So a job that uses `traceback`, `logging` or `warnings` also brings its lines as they were written, and the columns of each
 frame are mapped back. Two lambdas of one line have different edits, so the driver finds the unit that the frame's code came from. Frames of the splitter's models are left out.
 
+**What failed.** Once there were lines, 3.13's `traceback` parsed them, and a SyntaxError there made CPython look for a file called `<unknown>`. That got the job refused for using files, and is now let through.
+
 A cluster without the client's Python formats with its own `traceback`. Between 3.11.2 and a later 3.11, the marks under a line with other than ASCII were seen to differ by a column.
 
 **Tests.** `tests/client/test_logging.py`.

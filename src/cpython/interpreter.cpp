@@ -356,6 +356,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     }
     if (step.needs_machine) return run_own_step(step, {arguments, count}).release().ptr();
     if (step.growth != Growth::kNone && must_stop(step, {arguments, count})) return stop();
+    if (step.op == Op::kSetAttribute && bounded && !is_instance(arguments[0])) return stop();
     if (packages_are_loaded && involves_package(step, {arguments, count}) &&
         !adds_to_set(step, {arguments, count})) {
       return run_package_step(step, {arguments, count});
@@ -369,6 +370,13 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       definitions_.arrivals->note(arguments[0], arguments[1]);
     }
     return result;
+  }
+
+  // Of one of the job's classes. The analysis takes nothing else to keep an attribute.
+  bool is_instance(py::handle object) const {
+    return std::ranges::any_of(definitions_.classes, [&](py::handle type) {
+      return type.is(py::type::handle_of(object));
+    });
   }
 
   PyObject* run_package_step(const Step& step, Arguments arguments) {

@@ -258,13 +258,14 @@ def test_a_job_may_look_at_its_own_values_and_call_the_library(notebook):
     notebook.run(
         "import datetime, random, warnings\ndef rule(t): 'Large.'\ndef job(rows):\n"
         "    warnings.simplefilter('default', UserWarning), random.seed(1)\n"
-        "    draw = getattr(random, 'gau' + 'ss')\n"
         "    times = collections.defaultdict(datetime.datetime.now)\n"
         "    names = sorted((t.name for t in rows if isinstance(t.n, (int, float))), key=len)\n"
         "    return [(type(f).__name__, f.__doc__) for f in [rule]], type(random.seed).__name__"
     )
     with warnings.catch_warnings():
         notebook.compare()
+    notebook.run("def job(rows, name='gauss'): return type([getattr(random, name)][0]).__name__")
+    notebook.compare()
 
 
 @pytest.mark.skipif(sys.version_info[:3] > (3, 11, 2), reason="such an enum is refused")

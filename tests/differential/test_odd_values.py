@@ -66,3 +66,28 @@ def job(txns):
 )
 def test_a_piece_sees_what_the_driver_has(made, used):
     assert not check(JOB.format(made=made, used=used), cuts=[40]).exception
+
+
+@pytest.mark.parametrize(
+    "made",
+    [
+        "string.Template('$a')",
+        "ipaddress.ip_network('10.0.0.0/8')",
+        "ipaddress.ip_interface(t.txn_id)",
+        "string.Template('$a') if t.txn_id % 2 else Plain()",
+    ],
+)
+def test_a_value_of_the_library_keeps_an_attribute_that_a_loop_sets(made):
+    source = f"""
+        import ipaddress, string
+
+        class Plain: pass
+
+        def tagged(value):
+            value.tag = 1
+            return value
+
+        def job(txns):
+            return [getattr(each, "tag", 0) for each in [tagged({made}) for t in txns]]
+    """
+    assert not check(source, cuts=[40]).exception

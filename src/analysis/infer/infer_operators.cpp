@@ -426,6 +426,9 @@ void Inferrer::set_attribute(const Abstract& owner, const std::string& name,
                              const Abstract& value) {
   const Value key = Value::str(name);
   bool safe = owner.kinds == 0;
+  // Some of these take attributes. Where the owner may also be an instance, a piece checks.
+  if ((owner.kinds & (kBuilt | kForeign)) != 0 && owner.objects.empty())
+    refuse(fmt::format("it sets `.{}` on a value of a library", name));
   for (const uint32_t id : owner.objects) {
     const Object& object = heap_[id];
     const Class* type =

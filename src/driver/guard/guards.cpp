@@ -91,6 +91,14 @@ bool opens_local_zone(std::string_view event, PyObject* arguments) {
          !is_regular_file(std::filesystem::symlink_status(path, ignored));
 }
 
+// To word a SyntaxError, the parser looks for the file that `ast.parse` says its text is from.
+// From 3.13 on, `traceback` parses parts of lines.
+bool opens_parsed_text(std::string_view event, PyObject* arguments) {
+  if (event != "open" || text_of(PyTuple_GET_ITEM(arguments, 0)) != "<unknown>") return false;
+  const Caller caller = find_caller();
+  return !caller.libraries.empty() && caller.libraries.front() == "ast";
+}
+
 // `linecache` would read any file.
 bool opens_source(PyObject* arguments) {
   return py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>().ends_with(".py'");
@@ -123,6 +131,7 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
       kEvents, [&](const auto& entry) { return name.starts_with(entry.first); });
   if (found == kEvents.end() || (name == "sys.settrace" && job_interrupted())) return 0;
   const auto done = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+    if (opens_parsed_text(name, arguments)) return py::none();
     if (name == "open" && !opens_source(arguments)) {
       const Caller caller = find_caller();
       if (caller.errand == Errand::kSourceLine && !caller.line.empty())
