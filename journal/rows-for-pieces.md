@@ -39,7 +39,9 @@ Microseconds of processor time to pickle and load one value, under Python 3.13 w
 | frame of two columns | 411 | 367 |
 
 The gain is from working out once for each class what was asked of each object. A time in a zone is made again and compared, as only that shows whether its fold or its hour would change.
-That check was then cut to three fields, and not timed again.
+Cutting that check to three fields left it at 1.4 times the old cost.
+
+A large `predict` now sends its rows by the table too. To cut and load 400,000 rows of ten floats took 14 ms before and 12 to 14 after for an array, and 22 and 27 ms for a frame. Whole jobs were not timed.
 
 ## Wrong guesses
 

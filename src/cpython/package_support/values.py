@@ -1,6 +1,7 @@
 """The values of packages that may go to pieces, and come back from them."""
 
 import copy
+import enum
 import functools
 import io
 import itertools
@@ -183,7 +184,8 @@ def way_of(kind: type) -> tuple[Callable[[Any], None] | None, Any]:
     require_home(home := kind.__module__, kind.__name__)
     if kind is object:  # It is nothing but its identity.
         raise pickle.PicklingError("bare object")
-    if (row := ROWS.row_of(kind)) is None and not ROWS.is_plain_class(kind):
+    row = ROWS.row_of(kind)
+    if row is None and not issubclass(kind, enum.Enum) and not ROWS.is_plain_class(kind):
         raise pickle.PicklingError(kind.__name__)
     if home.startswith("sklearn.") and hasattr(kind, "fit"):
         return refuse_impure_model, row
