@@ -62,6 +62,7 @@ std::optional<ChangeAccount> account_to_await(const Layout& layout, const Client
 
 Task<CommandResult> ClusterClient::submit(Command command, Time deadline) {
   LogReply reply = co_await log_.propose(encode_command(command), deadline);
+  view_.set_scarcity(reply.notice.empty() ? Scarcity() : decode<Scarcity>(reply.notice));
   auto result = decode<CommandResult>(reply.bytes);
   result.throw_if_refused();
   co_return result;

@@ -10,6 +10,21 @@
 
 namespace chunkwise {
 
+absl::InlinedVector<NodeId, 2> choose_relays(const Layout& layout, std::span<const NodeId> cell,
+                                             const std::set<NodeId>& suspects,
+                                             const std::set<NodeId>& passed_over) {
+  std::vector<NodeId> able;
+  std::vector<NodeId> slow;
+  // From the newest node, because the oldest ones tend to be the log's members.
+  for (const NodeId id : cell | std::views::reverse) {
+    if (suspects.contains(id) || layout.node(id)->dedicated) continue;
+    (passed_over.contains(id) ? slow : able).push_back(id);
+  }
+  if (able.size() < 2) std::ranges::copy(slow, std::back_inserter(able));
+  const std::vector<NodeId> chosen = choose_apart(layout, {}, able, 2);
+  return {chosen.begin(), chosen.end()};
+}
+
 size_t ClusterView::cell_size() const {
   const auto nodes = layout_.cells().find(cell_);
   return nodes == layout_.cells().end() ? 0 : nodes->second.size();
@@ -69,13 +84,7 @@ absl::InlinedVector<NodeId, 2> ClusterView::relays_of(CellId cell) const {
   const auto nodes = layout_.cells().find(cell);
   if (!has_relays() || nodes == layout_.cells().end()) return {};
   const auto [known, is_new] = relays_.try_emplace(cell);
-  if (!is_new) return known->second;
-  std::vector<NodeId> able;
-  // From the newest node, because the oldest ones tend to be the log's members.
-  for (const NodeId id : nodes->second | std::views::reverse) {
-    if (!is_suspect(id) && !layout_.node(id)->dedicated) able.push_back(id);
-  }
-  std::ranges::copy(choose_apart(layout_, {}, able, 2), std::back_inserter(known->second));
+  if (is_new) known->second = choose_relays(layout_, nodes->second, suspects_, passed_over_);
   return known->second;
 }
 
@@ -86,8 +95,8 @@ bool ClusterView::is_relay(NodeId node) const {
 
 bool ClusterView::is_spared(const NodeInfo& node) const {
   constexpr size_t kLargeCell = 16;
-  return node.dedicated ||
-         (layout_.cells().at(node.cell).size() >= kLargeCell && is_relay(node.id));
+  return node.dedicated || (layout_.cells().at(node.cell).size() >= kLargeCell &&
+                            (is_relay(node.id) || passed_over_.contains(node.id)));
 }
 
 std::optional<Error> ClusterView::obstacle(
@@ -105,7 +114,7 @@ std::optional<Error> ClusterView::obstacle(
                  "{} has no reachable majority of copies until its nodes have said what they hold",
                  layout_.describe(*range));
   }
-  if (!has_health_) {
+  if (!health_epoch_) {
     return Error(ErrorCode::kUnavailable, "{} has yet to hear which nodes are up", env_.address());
   }
   return std::nullopt;
@@ -224,7 +233,12 @@ void ClusterView::set_health(Health health) {
   failing_ = std::move(health.failing);
   slowest_cell_ = health.slowest_cell;
   to_flush_ = health.to_flush;
-  has_health_ = true;
+  // A slow relay's word comes late, and must not give it its place back.
+  if (health.epoch >= health_epoch_ && health.passed_over != passed_over_) {
+    passed_over_ = std::move(health.passed_over);
+    relays_.clear();
+  }
+  health_epoch_ = std::max(health_epoch_, health.epoch);
   if (std::tie(health.suspects, health.lost, health.unchecked) ==
       std::tie(suspects_, reported_lost_, unchecked_))
     return;

@@ -31,10 +31,26 @@ struct Health {
   LostRanges lost;
   // The suspects, and nodes that are back and may lack ranges that `lost` does not yet allow for.
   std::set<NodeId> unchecked;
-  Epoch to_flush;  // See epoch_to_flush.
+  Epoch to_flush;                // See epoch_to_flush.
+  std::set<NodeId> passed_over;  // They lagged as relays, or as followers. See LagWatch.
 
-  CW_FIELDS(suspects, epoch, failing, slowest_cell, lost, unchecked, to_flush)
+  CW_FIELDS(suspects, epoch, failing, slowest_cell, lost, unchecked, to_flush, passed_over)
 };
+
+// Which writes need credit; nearly always none. It comes with the answers to commands, so that
+// those who write hear of it at once.
+struct Scarcity {
+  bool for_all = false;
+  std::set<TableId> paced;
+
+  CW_FIELDS(for_all, paced)
+};
+
+// The two newest of a cell's nodes that are fit to be its relays, as far apart as can be. There may
+// be fewer.
+absl::InlinedVector<NodeId, 2> choose_relays(const Layout& layout, std::span<const NodeId> cell,
+                                             const std::set<NodeId>& suspects,
+                                             const std::set<NodeId>& passed_over);
 
 class ClusterView {
  public:
@@ -78,6 +94,7 @@ class ClusterView {
   // Whether the leader's word on them is recent. Without a leader they stay as they were.
   bool knows_health() const { return env_.now() - health_time_ <= settings_.suspect_after(); }
   const std::set<NodeId>& failing_disks() const { return failing_; }
+  const Scarcity& scarcity() const { return scarcity_; }
   CellId slowest_cell() const { return slowest_cell_; }
   // It seems to be up, and to have a disk that works.
   bool can_store(NodeId node) const { return !is_suspect(node) && !failing_.contains(node); }
@@ -87,7 +104,7 @@ class ClusterView {
   const NodeInfo& home_of(const Range& range) const;
   // False in a cluster so small that each node deals with the log and the holders itself.
   bool has_relays() const { return layout_.nodes().size() > settings_.direct_nodes; }
-  // The cell's two relays, as far apart as can be. There may be fewer.
+  const std::set<NodeId>& passed_over() const { return passed_over_; }
   absl::InlinedVector<NodeId, 2> relays_of(CellId cell) const;
   bool is_relay(NodeId node) const;
   // A node that is kept for the log, or is a relay of a large cell, has enough to do. Others are
@@ -120,6 +137,7 @@ class ClusterView {
   void reset(const LayoutChange& whole, const Horizon& horizon);
   void advance(const std::vector<LayoutChange>& changes, const Horizon& horizon);
   void set_health(Health health);
+  void set_scarcity(Scarcity scarcity) { scarcity_ = std::move(scarcity); }
 
  private:
   std::vector<Address> suspects_of(const Range& range) const;
@@ -143,8 +161,10 @@ class ClusterView {
   std::optional<ChangeAccount> awaited_;
   std::set<NodeId> suspects_;
   std::set<NodeId> unchecked_;
-  bool has_health_ = false;
+  std::set<NodeId> passed_over_;
+  Epoch health_epoch_;  // The newest.
   std::set<NodeId> failing_;
+  Scarcity scarcity_;
   CellId slowest_cell_;
   LostRanges reported_lost_;
   Epoch to_flush_;

@@ -56,18 +56,20 @@ void CreditBank::settle(const std::set<NodeId>& suspects, Time now) {
 }
 
 AskCredit::Reply CreditBank::grant(const AskCredit& ask, Time now) {
-  AskCredit::Reply reply{ask.wanted};
-  if (!ask.table) {
-    reply.bytes = window_.grant(ask.least, ask.wanted, now);
-  } else if (const auto found = paced_.find(ask.table); found != paced_.end()) {
-    reply.bytes = found->second.window.grant(ask.least, ask.wanted, now);
-    if (reply.bytes == 0) {
-      found->second.needed = now;
-      found->second.was_refused = true;
-    }
+  if (!ask.table) return window_.grant(ask.least, ask.wanted, now);
+  const auto found = paced_.find(ask.table);
+  if (found == paced_.end()) return ask.wanted;
+  const uint64_t bytes = found->second.window.grant(ask.least, ask.wanted, now);
+  if (bytes == 0) {
+    found->second.needed = now;
+    found->second.was_refused = true;
   }
-  std::ranges::copy(std::views::keys(paced_), std::inserter(reply.paced, reply.paced.end()));
-  return reply;
+  return bytes;
+}
+
+Scarcity CreditBank::scarcity(Time now) const {
+  const auto paced = std::views::keys(paced_);
+  return {window_.is_scarce(now), {paced.begin(), paced.end()}};
 }
 
 CreditWindow::Limits CreditBank::limits() const {

@@ -1,6 +1,7 @@
-// On the log's leader: lets writes in only as fast as they are delivered. Every chunk needs credit
-// from the cluster's window, which follows the slowest cell. A table is *paced* while it outruns
-// the holders of one of its ranges. Its writes then need credit from a window of its own as well.
+// On the log's leader: a backstop that lets writes in only as fast as they are delivered. While the
+// cluster's window, which follows the slowest cell, is nearly full, every chunk needs credit from
+// it. A table is *paced* while it outruns the holders of one of its ranges. Its writes then need
+// credit from a window of its own.
 //
 // A cell or a range is as far as most of its live nodes are, so no single node slows a write. Nor
 // does one that has stopped, since fewer writes would not help it. Not thread-safe.
@@ -8,6 +9,7 @@
 
 #include <ranges>
 
+#include "cluster/cluster_view.h"
 #include "cluster/credit_window.h"
 #include "cluster/settings.h"
 #include "cluster/state/state.h"
@@ -21,12 +23,7 @@ inline constexpr uint64_t kCreditForChunk = 4096;
 struct AskCredit {
   static constexpr std::string_view kMethod = "cluster.ask_credit";
   static constexpr Duration kHold = 150ms;
-  struct Reply {
-    uint64_t bytes = 0;  // 0, or at least `least`.
-    std::set<TableId> paced;
-
-    CW_FIELDS(bytes, paced)
-  };
+  using Reply = uint64_t;  // 0, or at least `least`.
 
   TableId table;        // None for the cluster's window.
   uint64_t least = 0;   // For the first that waits,
@@ -41,9 +38,11 @@ class CreditBank {
       : state_(state), settings_(settings), counted_(state.horizon().epoch) {}
 
   void note_progress(NodeId node, Epoch epoch, Time now);
+  void excuse_until(Time time) { window_.excuse_until(time); }
   // Takes in new chunks and progress. It is cheap when it was called a moment ago.
   void settle(const std::set<NodeId>& suspects, Time now);
   AskCredit::Reply grant(const AskCredit& ask, Time now);
+  Scarcity scarcity(Time now) const;
   // The last that was behind the others, and that writes were waiting for.
   CellId slowest_cell() const { return slowest_cell_; }
 

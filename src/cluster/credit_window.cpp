@@ -48,6 +48,7 @@ void CreditWindow::settle(Epoch delivered, const Limits& limits, Time now) {
   const bool is_late = lag > span;
   // A moment's delay must not slow writes that the replicas can keep up with.
   if (lag > 2 * span || (is_late && outstanding_ >= window_)) last_late_ = now;
+  if (now < excused_until_) last_late_.reset();
   const double in_span =
       std::max(delivery_rate(span, now), delivery_rate(kRateMemory, now)) * to_seconds(span);
   if (last_late_ && now - *last_late_ < kWaryFor) {
@@ -56,6 +57,7 @@ void CreditWindow::settle(Epoch delivered, const Limits& limits, Time now) {
     window_ = std::max(limits.opening, static_cast<uint64_t>(2 * in_span));
   }
   window_ = std::min(window_, limits.most);
+  if (outstanding_ >= window_ - window_ / 4) scarce_until_ = now + kWaryFor;
 }
 
 double CreditWindow::delivery_rate(Duration over, Time now) const {

@@ -24,8 +24,12 @@ class CreditWindow {
   // In the order of their epochs.
   void note_commit(Epoch epoch, uint64_t bytes, Time time);
   void settle(Epoch delivered, const Limits& limits, Time now);
+  // Until then, lateness does not narrow it below its opening.
+  void excuse_until(Time time) { excused_until_ = time; }
   // Nothing, or at least `least`.
   uint64_t grant(uint64_t least, uint64_t wanted, Time now);
+  // Whether it has lately been nearly full. Otherwise nobody need ask.
+  bool is_scarce(Time now) const { return now < scarce_until_; }
   uint64_t outstanding() const { return outstanding_; }
 
  private:
@@ -44,6 +48,8 @@ class CreditWindow {
   uint64_t outstanding_ = 0;      // Of the first two.
   uint64_t window_ = 0;
   std::optional<Time> last_late_;
+  Time excused_until_;
+  Time scarce_until_;
 };
 
 }  // namespace chunkwise

@@ -68,7 +68,8 @@ std::vector<Address> LogRoute::followers() const {
   if (view_.layout().cells().size() <= settings_.direct_nodes) return followers;
   for (const NodeId id : view_.layout().dedicated()) {
     const Address& address = view_.address_of(id);
-    if (address != log_.leader() && health_.state(address) < PeerState::kSilent) {
+    if (address != log_.leader() && health_.state(address) < PeerState::kSilent &&
+        !view_.passed_over().contains(id)) {
       followers.push_back(address);
     }
   }
@@ -77,8 +78,24 @@ std::vector<Address> LogRoute::followers() const {
   return followers;
 }
 
+// While cells are few that is the leader, and a follower finds its successor.
+std::vector<Address> LogRoute::takers_of_commands() const {
+  std::vector<Address> members = followers();
+  if (!members.empty()) return members;
+  members = members_.followers();
+  if (!log_.leader().empty()) members.insert(members.begin(), log_.leader());
+  std::erase_if(members,
+                [&](const Address& each) { return health_.state(each) >= PeerState::kSilent; });
+  members.resize(std::min<size_t>(members.size(), 2));
+  return members;
+}
+
 Task<raft::PassedAnswer> LogRoute::send(raft::Call call, Duration hold) {
   Step step = next();
+  if (step.hop == Hop::kRelay && std::holds_alternative<raft::Propose>(call.request)) {
+    if (std::vector<Address> members = takers_of_commands(); !members.empty())
+      step = {Hop::kFollower, std::move(members)};
+  }
   CW_PROBE("cluster.call_passed");
   if (step.hop == Hop::kFollower) CW_PROBE("cluster.call_passed_to_follower");
   auto reply = co_await attempt(health_.call(

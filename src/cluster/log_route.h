@@ -1,7 +1,7 @@
-// A node's way to the commit log: through a relay of its cell, and from the relays of many cells
-// through one of the log's followers. Each step joins the calls that it gets, so the leader hears
-// from few nodes. Each has two nodes to choose from and holds no state, so one that stops costs a
-// tick. For the node's thread only.
+// A node's way to the commit log. Reads go through a relay of its cell, and from the relays of many
+// cells through one of the log's followers. Commands skip the relay, so that no write waits for it.
+// Each step joins the calls that it gets, so the leader hears from few nodes. Each has two nodes to
+// choose from and holds no state, so one that stops costs a tick. For the node's thread only.
 #pragma once
 
 #include "cluster/members/member_link.h"
@@ -40,6 +40,7 @@ class LogRoute final : public raft::Detour {
   struct PassFeed;
 
   Step next() const;
+  std::vector<Address> takers_of_commands() const;
   Task<std::optional<Feed>> pass_feed(PassFeed request);
 
   Env& env_;

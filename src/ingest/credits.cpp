@@ -6,26 +6,19 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kLongestHold = 500ms;
-constexpr Duration kPrompt = 30ms;
 constexpr Duration kSlack = 200ms;
 // A large chunk lets smaller ones pass for this long.
 constexpr Duration kLaterEachByte{500};
 constexpr Duration kLatest = 2s;
+// A few larger ones could overfill the window before any had committed.
 constexpr uint64_t kMostOnTrust = 2 << 20;
 
 }  // namespace
 
-struct Credits::Taken {
-  bool granted = false;  // Within the request's `hold`.
-  std::set<TableId> paced;
-
-  CW_FIELDS(granted, paced)
-};
-
 struct Credits::TakeCredit {
   static constexpr std::string_view kMethod = "ingest.take_credit";
   static constexpr bool kCancellable = true;
-  using Reply = Taken;
+  using Reply = bool;  // Whether it was granted within `hold`.
 
   TableId table;  // As in AskCredit.
   uint64_t bytes = 0;
@@ -49,18 +42,15 @@ Error Credits::refusal() const {
 }
 
 Task<> Credits::take(uint64_t bytes, Time deadline) {
-  const uint64_t cost = bytes + kCreditForChunk;
-  if (bytes <= kMostOnTrust && env_.now() < std::exchange(trusted_until_, {})) {
-    tasks_.spawn([this, cost, deadline]() -> Task<> { co_await pay({}, cost, deadline); });
-    co_return;
-  }
-  if (co_await pay({}, cost, deadline)) co_return;
+  if (bytes <= kMostOnTrust && !view_.scarcity().for_all) co_return;
+  CW_PROBE("ingest.credit_asked_for");
+  if (co_await pay({}, bytes + kCreditForChunk, deadline)) co_return;
   CW_PROBE("ingest.credit_refused");
   throw refusal();
 }
 
 Task<> Credits::pace(TableId table, uint64_t bytes, Time deadline) {
-  if (!paced_.contains(table) || co_await pay(table, bytes, deadline)) co_return;
+  if (!view_.scarcity().paced.contains(table) || co_await pay(table, bytes, deadline)) co_return;
   CW_PROBE("ingest.paced_write_refused");
   throw Error(ErrorCode::kUnavailable,
               "some of this table's replicas fell behind in applying writes, so new ones are held "
@@ -72,15 +62,12 @@ Task<bool> Credits::pay(TableId table, uint64_t bytes, Time deadline) {
     const Duration hold = std::min(kLongestHold, deadline - env_.now());
     const TakeCredit request{table, bytes, (env_.now() - began).count(), hold.count()};
     auto taken = co_await attempt(health_.call(health_.relays(), request, hold + kSlack));
-    if (taken) paced_ = std::move(taken->paced);
-    if (taken && !taken->granted) continue;
-    if (!table && env_.now() - began < kPrompt) trusted_until_ = env_.now() + 2 * kCreditLifetime;
-    co_return true;
+    if (!taken || *taken) co_return true;
   }
   co_return false;
 }
 
-Task<Credits::Taken> Credits::on_take(TakeCredit request) {
+Task<bool> Credits::on_take(TakeCredit request) {
   std::erase_if(purses_, [&](const auto& entry) {
     return !entry.second.refilling && env_.now() > entry.second.valid_until;
   });
@@ -93,8 +80,7 @@ Task<Credits::Taken> Credits::on_take(TakeCredit request) {
   if (!purse.waiting.empty() && !std::exchange(purse.refilling, true)) {
     tasks_.spawn(refill(request.table, purse));
   }
-  const bool in_time = (co_await within(Duration(request.hold), granted)).has_value();
-  co_return Taken{in_time, paced_by_leader_};
+  co_return (co_await within(Duration(request.hold), granted)).has_value();
 }
 
 void Credits::hand_out(Purse& purse) {
@@ -119,9 +105,8 @@ Task<> Credits::refill(TableId table, Purse& purse) {
     }
     auto reply = co_await attempt(members_.call(ask, AskCredit::kHold + kSlack));
     if (reply) {
-      purse.balance += reply->bytes;
+      purse.balance += *reply;
       purse.valid_until = env_.now() + kCreditLifetime;
-      paced_by_leader_ = std::move(reply->paced);
     } else {
       free_until_ = env_.now() + kSlack;
     }

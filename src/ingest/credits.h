@@ -1,8 +1,9 @@
-// A chunk needs credit before it is stored, so a burst waits at its writers and leaves nothing
-// behind. A node takes credit from its relay, which gets it from the leader's CreditBank a few
-// chunks' worth at a time. Credit decides only how fast writes go, so if neither can be asked, a
-// chunk goes without. A write to a table that the leader paces first waits in the same way for that
-// table's credit. For the node's thread only.
+// While the leader says that credit is scarce, a chunk needs it before it is stored, so a burst
+// waits at its writers and leaves nothing behind. Otherwise only a very large one asks. A node
+// takes credit from its relay, which gets it from the leader's CreditBank a few chunks' worth at a
+// time. Credit decides only how fast writes go, so if neither can be asked, a chunk goes without. A
+// write to a table that the leader paces first waits in the same way for that table's credit. For
+// the node's thread only.
 #pragma once
 
 #include "cluster/credit_bank.h"
@@ -15,7 +16,6 @@ class Credits {
   Credits(Env& env, const ClusterView& view, MemberLink& members, PeerHealth& health);
 
   // For a chunk of this size. Throws kUnavailable at the deadline.
-  // While credit comes at once, one small chunk at a time goes ahead and is paid for afterwards.
   Task<> take(uint64_t bytes, Time deadline);
   // For one write, before it joins a chunk, so that it holds up no other table's. Likewise throws.
   Task<> pace(TableId table, uint64_t bytes, Time deadline);
@@ -24,7 +24,6 @@ class Credits {
 
  private:
   struct TakeCredit;
-  struct Taken;
   struct Waiting {
     uint64_t bytes = 0;
     Promise<> granted;
@@ -38,7 +37,7 @@ class Credits {
   };
 
   Task<bool> pay(TableId table, uint64_t bytes, Time deadline);
-  Task<Taken> on_take(TakeCredit request);
+  Task<bool> on_take(TakeCredit request);
   void hand_out(Purse& purse);
   Task<> refill(TableId table, Purse& purse);
 
@@ -46,12 +45,9 @@ class Credits {
   const ClusterView& view_;
   MemberLink& members_;
   PeerHealth& health_;
-  Time trusted_until_;
-  std::set<TableId> paced_;  // As its relay last said.
 
   // As a relay.
   std::map<TableId, Purse> purses_;
-  std::set<TableId> paced_by_leader_;
   Time free_until_;  // The leader has not answered.
 
   Service service_;

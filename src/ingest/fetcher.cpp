@@ -237,7 +237,9 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   const std::vector<Address> passing = route_.followers();
   if (!passing.empty() && followers.size() > 2) std::erase(followers, passing.front());
   std::erase_if(followers, [&](const Address& address) {
-    return view_.layout().node_at(address) == nullptr || health_.state(address) != PeerState::kGood;
+    const NodeInfo* node = view_.layout().node_at(address);
+    return node == nullptr || view_.passed_over().contains(node->id) ||
+           health_.state(address) != PeerState::kGood;
   });
   if (followers.empty()) co_return std::nullopt;
   // A cell's two relays read from different ones.

@@ -269,7 +269,7 @@ Task<> LossFinder::watch_forever() {
     co_await env_.sleep(settings_.heartbeat_interval / 2);
     // So a new leader starts from the last one's word.
     if (!member_.is_leader()) {
-      overseer_.inherit(view_.reported_lost(), view_.unchecked());
+      overseer_.inherit(view_);
       continue;
     }
     Search search(env_, state_, view_.suspects());

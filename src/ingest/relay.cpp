@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMaxRounds = 1024;
 constexpr uint64_t kFarBehind = 50;  // Epochs.
+// Within this time the nodes of a cell have come over from its last relays.
+constexpr Duration kNewFor = 3s;
+constexpr uint64_t kFurthestBack = 10 * kFarBehind;
 constexpr size_t kFewCells = 2;
 constexpr Duration kFeedWait = 500ms;
 constexpr Duration kLinger = 1s;
@@ -48,6 +51,7 @@ Task<Pull::Reply> Relay::on_pull(Pull pull) {
     last_pull_ = env_.now();
   };
   wanted_.notify();
+  if (env_.now() < new_until_) co_await within(kPullWait, go_back_for(pull.after));
   if (position_ <= pull.after && !co_await within(kPullWait, wait_for_news(pull.after))) {
     co_return std::nullopt;
   }
@@ -99,13 +103,22 @@ Task<> Relay::follow_forever() {
     if ((open_pulls_ == 0 && env_.now() - last_pull_ > kLinger) || !position_) {
       restart();
       pullers_.clear();
+      back_to_.reset();
       position_ = {};
       failing_ = false;
       co_await wanted_.wait();
       continue;
     }
+    if (back_to_) {
+      CW_PROBE("ingest.relay_went_back");
+      restart();
+      position_ = *std::exchange(back_to_, std::nullopt);
+      has_gone_back_ = true;
+      progressed_.wake_all();
+    }
+    has_gone_back_ = has_gone_back_ && env_.now() < new_until_ + kNewFor;
     // It has been away, and its cell has gone on without it.
-    if (furthest_puller_.value > position_.value + kFarBehind) {
+    if (!has_gone_back_ && furthest_puller_.value > position_.value + kFarBehind) {
       CW_PROBE("ingest.relay_skipped_ahead");
       restart();
       position_ = furthest_puller_;
@@ -191,6 +204,18 @@ void Relay::take_over() {
   if (view_.cell_size() <= kSmallCell) return;
   const Epoch earlier{position_.value - std::min(position_.value - 1, kFarBehind / 2)};
   position_ = std::min(position_, std::max(earlier, view_.trim()));
+  new_until_ = env_.now() + kNewFor;
+}
+
+// Slow relays leave their nodes far apart.
+Task<> Relay::go_back_for(Epoch after) {
+  const Epoch first = rounds_.empty() ? position_ : rounds_.front().after;
+  if (after >= first || after < view_.trim() || after.value + kFurthestBack < position_.value)
+    co_return;
+  back_to_ = std::min(after, back_to_.value_or(after));
+  while (back_to_) {
+    co_await progressed_.wait();
+  }
 }
 
 void Relay::restart() {

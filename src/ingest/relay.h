@@ -56,6 +56,7 @@ class Relay {
   // Gives the number of nodes from which the rest must be fetched.
   size_t take_offers(Delivery& delivery, const CellKeys::Held& cell);
   void take_over();
+  Task<> go_back_for(Epoch after);
   void restart();
 
   Env& env_;
@@ -69,6 +70,9 @@ class Relay {
   uint64_t cached_bytes_ = 0;
   Epoch position_;
   Epoch furthest_puller_;
+  Time new_until_;
+  std::optional<Epoch> back_to_;  // Until its next round.
+  bool has_gone_back_ = false;
   bool failing_ = false;
   WaitList progressed_;
 

@@ -24,7 +24,8 @@ class Landmark;
 struct LogReply {
   Stamp stamp;
   Bytes bytes;
-  CW_FIELDS(stamp, bytes)
+  Bytes notice;  // With the reply to a command. See LogMember::give_notices.
+  CW_FIELDS(stamp, bytes, notice)
 };
 
 class LogClient {

@@ -37,11 +37,16 @@ class LogMember::Impl {
   void screen_questions(std::function<void(std::string_view)> screen) {
     screen_ = std::move(screen);
   }
+  void give_notices(std::function<Bytes()> notice) { notice_ = std::move(notice); }
   void note_earlier_seeds() { had_seeds_ = true; }
   void note_data_held(Epoch through) { data_held_ = through; }
 
   std::vector<Address> voters() const {
     return raft_ ? raft_->log().membership().voters() : std::vector<Address>();
+  }
+
+  std::map<Address, Duration> round_trips() const {
+    return is_leader() ? raft_->round_trips() : std::map<Address, Duration>();
   }
 
   raft::Hosts hosts() const { return raft_ ? raft_->hosts() : raft::Hosts(); }
@@ -504,6 +509,7 @@ class LogMember::Impl {
     for (size_t index = 0; index < replies.size(); ++index) {
       if (index > 0) answer.earlier.push_back(std::move(answer.reply));
       answer.reply = co_await replies[index].take();
+      if (notice_) answer.reply.notice = notice_();
     }
     // The reply may be from before the last change of voters.
     if (raft_->log().membership().epoch <= answer.reply.stamp.epoch) answer.members = voters();
@@ -551,6 +557,7 @@ class LogMember::Impl {
   bool had_seeds_ = false;
   bool trusted_unread_ = false;
   std::function<void(std::string_view)> screen_;
+  std::function<Bytes()> notice_;
   std::optional<raft::Raft> raft_;  // None until the disk has been read.
   raft::Proposals proposals_;
   Stamp applied_;
@@ -587,6 +594,9 @@ void LogMember::refer_to(LogClient& client) {
 void LogMember::screen_questions(std::function<void(std::string_view)> screen) {
   impl_->screen_questions(std::move(screen));
 }
+void LogMember::give_notices(std::function<Bytes()> notice) {
+  impl_->give_notices(std::move(notice));
+}
 void LogMember::note_earlier_seeds() {
   impl_->note_earlier_seeds();
 }
@@ -610,6 +620,9 @@ Task<> LogMember::wait_for_copy(Epoch epoch) {
 }
 std::vector<Address> LogMember::voters() const {
   return impl_->voters();
+}
+std::map<Address, Duration> LogMember::round_trips() const {
+  return impl_->round_trips();
 }
 raft::Hosts LogMember::hosts() const {
   return impl_->hosts();

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -40,6 +41,10 @@ class LogMember {
   // While it leads, `screen` sees each question before the machine does, and may throw a refusal.
   void screen_questions(std::function<void(std::string_view)> screen);
 
+  // While it leads, every reply to a command carries what `notice` then gives. It is not in the
+  // log.
+  void give_notices(std::function<Bytes()> notice);
+
   // Something other than its disk shows that it has had seeds. Call it as soon as it is made.
   void note_earlier_seeds();
 
@@ -60,6 +65,8 @@ class LogMember {
   Task<> wait_for_copy(Epoch epoch);
   // The voters of the newest membership that it has; none on a node outside the log.
   std::vector<Address> voters() const;
+  // On the leader: how long each other member now takes to answer it.
+  std::map<Address, Duration> round_trips() const;
   raft::Hosts hosts() const;
   LogStatus status() const;
   // Writes its files again from memory, which mends any damage that a restart would meet.

@@ -39,13 +39,21 @@ struct VoteReply {
   CW_FIELDS(trial, candidacy, verdict, standing, removed_at)
 };
 
+// A leader's word on itself.
+struct Complaint {
+  bool is_slow = false;
+  uint8_t doublings = 0;  // Of its patience with itself.
+  CW_FIELDS(is_slow, doublings)
+};
+
 struct Append {
   Stamp previous;
   std::vector<Entry> entries;
   Epoch committed;
   uint64_t round = 0;        // Counts the leader's heartbeats.
   bool wants_reply = false;  // At once, and not only after the next sync.
-  CW_FIELDS(previous, entries, committed, round, wants_reply)
+  Complaint complaint;
+  CW_FIELDS(previous, entries, committed, round, wants_reply, complaint)
 };
 
 struct SnapshotPart {
@@ -72,15 +80,22 @@ struct Report {
   std::optional<Mismatch> mismatch;
   Stamp snapshot;  // The one that it is receiving.
   uint64_t snapshot_bytes = 0;
-  int64_t lateness_nanoseconds = 0;  // See Raft::note_lateness.
+  std::optional<double> slowness;  // While the leader is slow. See Gauge.
   CW_FIELDS(incarnation, standing, round, matched, synced, mismatch, snapshot, snapshot_bytes,
-            lateness_nanoseconds)
+            slowness)
 };
 
 // From a leader to its heir: stand now, with no trial.
 struct TakeOver : Empty {};
 
-using Body = std::variant<VoteRequest, VoteReply, Append, SnapshotPart, Report, TakeOver>;
+// Between the followers of a slow leader, and back.
+struct Probe {
+  uint64_t round = 0;
+  bool is_echo = false;
+  CW_FIELDS(round, is_echo)
+};
+
+using Body = std::variant<VoteRequest, VoteReply, Append, SnapshotPart, Report, TakeOver, Probe>;
 
 struct Message {
   static constexpr std::string_view kMethod = "log.message";

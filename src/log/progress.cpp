@@ -19,11 +19,12 @@ Duration arrival_time(uint64_t bytes, const LeaderView& view) {
 }  // namespace
 
 void Progress::receive(const Report& report, const LeaderView& view) {
-  lateness_ = Duration(report.lateness_nanoseconds);
+  slowness_ = report.slowness;
   if (!admit(report, view)) return;
   heard_ = view.now;
   standing_ = better_of(standing_, report.standing);  // It only rises within an incarnation.
   round_ = std::max(round_, report.round);
+  rounds_.end(round_, view.now);
   synced_ = std::max(synced_, report.synced);
   if (report.matched >= sent_ ||
       (probing_ && report.matched >= view.log.base() && report.matched)) {
@@ -114,9 +115,10 @@ Stamp Progress::heartbeat_anchor(const LeaderView& view) const {
 
 Append Progress::make_append(Stamp previous, const LeaderView& view) {
   const bool wants_reply = std::exchange(probe_due_, false) || view.round > sent_round_;
+  if (view.round > sent_round_) rounds_.begin(view.round, view.now);
   sent_round_ = view.round;
   sent_committed_ = view.committed;
-  return {previous, {}, view.committed, view.round, wants_reply};
+  return {previous, {}, view.committed, view.round, wants_reply, view.complaint};
 }
 
 }  // namespace chunkwise::raft

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "log/entry_log.h"
+#include "log/gauge.h"
 #include "log/messages.h"
 #include "log/settings.h"
 
@@ -17,6 +18,7 @@ struct LeaderView {
   Epoch committed;
   uint64_t round;
   Duration now;
+  Complaint complaint;
 };
 
 class Progress {
@@ -29,7 +31,8 @@ class Progress {
   uint64_t fence() const { return fence_; }
   uint64_t round() const { return round_; }
   std::optional<Duration> heard() const { return heard_; }
-  Duration lateness() const { return lateness_; }
+  std::optional<double> slowness() const { return slowness_; }
+  Duration round_trip(Duration now) const { return rounds_.time(now); }
 
   void receive(const Report& report, const LeaderView& view);
   // Call until it returns none.
@@ -60,7 +63,8 @@ class Progress {
   Epoch synced_;
   uint64_t round_ = 0;
   std::optional<Duration> heard_;
-  Duration lateness_{};
+  std::optional<double> slowness_;
+  RoundTimer rounds_;
 
   Epoch sent_;  // While probing, the epoch that is being tried.
   bool probing_ = true;

@@ -78,11 +78,13 @@ void Raft::take_over(Term term) {
 
 void Raft::tick(Duration elapsed) {
   // A member that was not running has not been listening, and must not blame the others.
-  now_ += std::min(elapsed, 2 * settings_.heartbeat());
+  elapsed = std::min(elapsed, 2 * settings_.heartbeat());
+  now_ += elapsed;
+  probe();
   if (leads()) {
-    tick_leader();
+    tick_leader(elapsed);
   } else if (holds_messages()) {
-    election_deadline_ += std::min(elapsed, 2 * settings_.heartbeat());
+    election_deadline_ += elapsed;
   } else if (now_ < election_deadline_) {
     if (ballot_ && now_ >= canvass_again_) canvass();
     count_ballot();
@@ -127,6 +129,7 @@ void Raft::compact(Epoch applied, Bytes state) {
 std::optional<std::pair<Write, Mark>> Raft::take_write() {
   if (writing_ || (!state_changed_ && written_ == log_.last())) return std::nullopt;
   ++serial_.count;
+  gauge_.begin_write(now_);
   Write write{serial_, state_};
   if (rewrite_) {
     write.snapshot = log_.snapshot();
@@ -142,6 +145,7 @@ std::optional<std::pair<Write, Mark>> Raft::take_write() {
 void Raft::write_succeeded() {
   CW_CHECK(writing_.has_value());
   synced_ = writing_->through;
+  gauge_.end_write(now_);
   const bool risen = std::exchange(standing_, writing_->standing) != writing_->standing;
   writing_.reset();
   if (leads()) commit_what_is_synced();

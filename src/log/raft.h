@@ -15,6 +15,7 @@
 
 #include "io/random.h"
 #include "log/ballot.h"
+#include "log/gauge.h"
 #include "log/progress.h"
 #include "log/recovery.h"
 #include "log/testimony.h"
@@ -51,9 +52,7 @@ class Raft {
   std::vector<Address> next_witnesses();
   void hear(const Address& witness, const Testimony& testimony);
   void tick(Duration elapsed);
-  // How long after its time a tick came. Every message waits about as long for this node, so a
-  // leader that keeps being far later than its followers hands over.
-  void note_lateness(Duration lateness);
+  void note_lateness(Duration lateness) { gauge_.note_lateness(lateness); }
   // Throws kInternal if the leader's log lacks an entry that is committed here.
   void receive(const Address& from, Message message);
   void compact(Epoch applied, Bytes state);
@@ -76,6 +75,7 @@ class Raft {
   // Once confirmed_round has reached the result, it was still the leader after this call.
   uint64_t request_round();
   uint64_t confirmed_round() const;
+  std::map<Address, Duration> round_trips() const;
   // Whether it committed `epoch` as the only voter, and this learner has yet to sync it. A
   // promotion that has only been appended makes no difference.
   bool learner_lacks(const Address& learner, Epoch epoch) const;
@@ -99,7 +99,15 @@ class Raft {
     Address heir;
     bool heir_told = false;
     Duration heir_deadline{};
-    Duration prompt_at{};  // When it last was not that slow.
+    Duration prompt_for{};
+    Duration slow_for{};  // Weighted by how slow, and less the time for which it was not.
+  };
+
+  // A follower's round trips to the other voters, while its leader is slow.
+  struct Probing {
+    Duration until{};
+    Duration next{};
+    std::map<Address, uint64_t> answered;
   };
 
   // What a follower knows of the leader of its term.
@@ -174,7 +182,7 @@ class Raft {
   std::optional<T> agreed(T own, Read read, uint64_t since_round) const;
   uint64_t newest_fence() const;
   void on(const Address& from, Term term, const Report& report);
-  void tick_leader();
+  void tick_leader(Duration elapsed);
   void commit_what_is_synced();
   void name_incarnations();
   void start_round();
@@ -184,7 +192,6 @@ class Raft {
   bool in_touch(const Address& address) const;
   bool is_fit(const Address& address) const;
   bool most_are_fit(const Membership& membership) const;
-  void hand_over_if_slow();
   bool set_learners(const std::vector<Address>& seated);
   bool remove_voter(const std::vector<Address>& voters, const std::vector<Address>& learners);
   bool promote_learner(const std::vector<Address>& voters);
@@ -193,13 +200,23 @@ class Raft {
   void end_joint_change();
   bool change_voters(std::vector<Seat> seats);
 
+  // raft_slowness.cpp
+  void resign_if_slow(Duration elapsed);
+  std::vector<Address> quicker_than(double slowness) const;
+  void inherit_complaint();
+  void hear_complaint(Complaint complaint);
+  void probe();
+  void on(const Address& from, Term term, const Probe& probe);
+
   LogSettings settings_;
   std::vector<Address> seeds_;
   Random random_;
   Duration now_{};  // The time for which it has really been running.
 
-  Duration lateness_{};  // A moving mean.
-  int slow_hand_overs_ = 0;
+  Gauge gauge_;
+  Complaint complaint_;  // Its own as the leader, and otherwise the last leader's.
+  std::optional<Probing> probing_;
+  uint64_t probes_ = 0;
 
   HardState state_;
   Standing standing_;  // The one on disk, which is the one that it acts on.

@@ -37,6 +37,7 @@ void Raft::on(const Address& from, Term term, Append append) {
     return;
   }
   following_.round = std::max(following_.round, append.round);
+  hear_complaint(append.complaint);
   if (!log_.contains(append.previous)) {
     report(find_mismatch(append.previous.epoch));
     return;
@@ -107,9 +108,10 @@ void Raft::install(Snapshot snapshot) {
 void Raft::report(std::optional<Mismatch> mismatch) {
   if (leader_.empty()) return;
   following_.reported = std::min(synced_, following_.matched);
-  send(leader_, Report{state_.incarnation, standing_in_term(), following_.round, following_.matched,
-                       following_.reported, mismatch, following_.snapshot,
-                       following_.snapshot_bytes.size(), lateness_.count()});
+  send(leader_,
+       Report{state_.incarnation, standing_in_term(), following_.round, following_.matched,
+              following_.reported, mismatch, following_.snapshot, following_.snapshot_bytes.size(),
+              probing_ ? gauge_.as_heir(now_) : std::nullopt});
 }
 
 }  // namespace chunkwise::raft

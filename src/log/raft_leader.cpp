@@ -9,8 +9,8 @@ namespace chunkwise::raft {
 void Raft::become_leader(Entry first) {
   leadership_ = {.first = log_.last().next(),
                  .tag = static_cast<uint32_t>(random_.next()),
-                 .grace_until = now_ + settings_.election_timeout * (2 << lost_elections_),
-                 .prompt_at = now_};
+                 .grace_until = now_ + settings_.election_timeout * (2 << lost_elections_)};
+  inherit_complaint();
   leader_ = self();
   ballot_.reset();
   last_ballot_.clear();
@@ -49,7 +49,7 @@ Stamp Raft::append_entry(Entry entry) {
 }
 
 LeaderView Raft::view() const {
-  return {log_, settings_, committed_, leadership_->round, now_};
+  return {log_, settings_, committed_, leadership_->round, now_, complaint_};
 }
 
 // Recovering members count together only if all have answered since the last of them came back.
@@ -89,6 +89,7 @@ void Raft::on(const Address& from, Term term, const Report& report) {
   auto follower = leadership_->followers.find(from);
   if (follower == leadership_->followers.end()) return;
   follower->second.receive(report, view());
+  gauge_.rounds().end(confirmed_round(), now_);
   name_incarnations();
   commit_what_is_synced();
 }
@@ -116,7 +117,7 @@ void Raft::name_incarnations() {
   append_membership(std::move(seats));
 }
 
-void Raft::tick_leader() {
+void Raft::tick_leader(Duration elapsed) {
   const std::optional<Duration> heard =
       agreed(std::optional(now_), &Progress::heard, 0).value_or(std::nullopt);
   const bool has_quorum = heard && now_ - *heard <= settings_.election_timeout * 3 / 2;
@@ -129,11 +130,11 @@ void Raft::tick_leader() {
   end_joint_change();
   if (now_ >= leadership_->next_heartbeat) start_round();
   if (handing_over() && now_ >= leadership_->heir_deadline) leadership_->heir.clear();
-  hand_over_if_slow();
+  resign_if_slow(elapsed);
 }
 
 void Raft::start_round() {
-  ++leadership_->round;
+  gauge_.rounds().begin(++leadership_->round, now_);
   leadership_->round_wanted = false;
   // Ticks come a little late, and must not stretch the period by a whole tick.
   leadership_->next_heartbeat = now_ + settings_.heartbeat() * 9 / 10;

@@ -12,14 +12,6 @@ namespace {
 // A learner this close to the leader will not hold up commits once it votes.
 constexpr uint64_t kMaxLagEpochs = 256;
 
-// One long pause counts for little, so it takes many late ticks to pass the least that is slow.
-constexpr int kTicksInMean = 32;
-constexpr Duration kMostLateness = 100ms;
-constexpr Duration kSlowLateness = 12ms;
-constexpr int kSlowerThanHeir = 5;
-constexpr Duration kSlowFor = 2s;
-constexpr int kMostDoublings = 6;
-
 bool among(const std::vector<Address>& addresses, const Address& address) {
   return std::ranges::find(addresses, address) != addresses.end();
 }
@@ -171,30 +163,6 @@ bool Raft::change_voters(std::vector<Seat> seats) {
   CW_PROBE("log.voters_changed");
   append_membership(std::move(seats));
   return true;
-}
-
-void Raft::note_lateness(Duration lateness) {
-  lateness_ += (std::clamp(lateness, Duration(), kMostLateness) - lateness_) / kTicksInMean;
-}
-
-// If most members are slow, it is the load, which would follow the leadership.
-void Raft::hand_over_if_slow() {
-  std::vector<Address> prompt;
-  for (const auto& [address, progress] : leadership_->followers) {
-    if (lateness_ > std::max(kSlowLateness, kSlowerThanHeir * progress.lateness()) &&
-        log_.membership().is_voter(address) && is_fit(address)) {
-      prompt.push_back(address);
-    }
-  }
-  if (prompt.empty() || 2 * prompt.size() <= log_.membership().voters().size()) {
-    leadership_->prompt_at = now_;
-  } else if (now_ - leadership_->prompt_at > kSlowFor * (1 << slow_hand_overs_)) {
-    CW_PROBE("log.slow_leader_handed_over");
-    // In case it is leading that makes a node slow, each waits longer the next time.
-    slow_hand_overs_ = std::min(slow_hand_overs_ + 1, kMostDoublings);
-    leadership_->prompt_at = now_;
-    hand_over(prompt);
-  }
 }
 
 void Raft::hand_over(const std::vector<Address>& candidates) {

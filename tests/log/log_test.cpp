@@ -241,6 +241,101 @@ TEST(Log, ALeaderHandsOverOnlyIfItAloneKeepsBeingSlow) {
   log.write("b");
 }
 
+// The longest of the writes that begin every 100 ms for this long, and of those in its last half.
+std::pair<Duration, Duration> longest_writes(LogCluster& log, Duration length) {
+  std::pair<Duration, Duration> longest;
+  for (const Time end = log.simulator.now() + length; log.simulator.now() < end;) {
+    const Time began = log.simulator.now();
+    log.write(Bytes(200, 'x'), 30s);
+    const Duration wait = log.simulator.now() - began;
+    longest.first = std::max(longest.first, wait);
+    if (end - began < length / 2) longest.second = std::max(longest.second, wait);
+    log.simulator.run_for(100ms);
+  }
+  return longest;
+}
+
+uint64_t term_of(LogCluster& log) {
+  return log.member(log.wait_for_leader()).status().term;
+}
+
+TEST(Log, ALeaderOnASlowLinkOrDiskHandsOverOnce) {
+  const std::map<std::string, std::function<void(SimNode&)>> faults{
+      {"far", [](SimNode& node) { node.set_link({.delay = 120ms}); }},
+      {"narrow", [](SimNode& node) { node.set_link({.bytes_per_second = 14'000}); }},
+      {"starved", [](SimNode& node) { node.set_lateness(70ms); }},
+      {"disk", [](SimNode& node) { node.disk_faults() = {.min_delay = 1s, .max_delay = 2s}; }}};
+  for (const auto& [name, slow_down] : faults) {
+    Duration worst{};
+    for (uint64_t seed = 0; seed < 20; ++seed) {
+      SCOPED_TRACE(fmt::format("{}, seed {}", name, seed));
+      LogCluster log(seed, seed % 2 == 0 && name != "narrow" ? 3 : 5);
+      log.simulator.run_for(log.simulator.random().between(2s, 3s));
+      const uint64_t term = term_of(log);
+      slow_down(log.node(0));
+      const auto [longest, later] = longest_writes(log, 10s);
+      worst = std::max(worst, longest);
+      EXPECT_LT(later / 1ms, 20);
+      EXPECT_NE(log.wait_for_leader(), 0U);
+      EXPECT_EQ(term_of(log), term + 1);
+    }
+    RecordProperty(name, fmt::format("{} ms", worst / 1ms));
+    EXPECT_LT(worst / 1ms, 2000);
+  }
+}
+
+TEST(Log, ALeaderStaysIfNoMajorityWouldBeQuickerWithoutIt) {
+  const std::map<std::string, std::function<void(LogCluster&)>> faults{
+      {"every link",
+       [](LogCluster& log) {
+         log.simulator.network_faults() = {.min_delay = 20ms, .max_delay = 150ms};
+       }},
+      {"every machine",
+       [](LogCluster& log) {
+         for (size_t i = 0; i < 5; ++i)
+           log.node(i).set_lateness(20ms + 10ms * (5 - i));
+       }},
+      {"most followers' links",
+       [](LogCluster& log) {
+         for (const size_t i : {1, 2, 3})
+           log.node(i).set_link({.delay = 100ms});
+       }},
+      {"its link, with two members down", [](LogCluster& log) {
+         log.node(0).set_link({.delay = 100ms});
+         log.node(3).kill();
+         log.node(4).kill();
+       }}};
+  for (const auto& [name, slow_down] : faults) {
+    for (uint64_t seed = 0; seed < 5; ++seed) {
+      LogCluster log(seed, 5);
+      const uint64_t term = term_of(log);
+      slow_down(log);
+      longest_writes(log, 30s);
+      EXPECT_EQ(term_of(log), term) << name << ", seed " << seed;
+    }
+  }
+}
+
+TEST(Log, HandOversGrowRareIfLeadingIsWhatSlowsANode) {
+  LogCluster log(1, 5);
+  const auto hand_overs_in = [&](Duration length) {
+    const uint64_t term = term_of(log);
+    for (const Time end = log.simulator.now() + length; log.simulator.now() < end;) {
+      for (size_t i = 0; i < 5; ++i)
+        log.node(i).set_link({.delay = log.leader() == i ? 150ms : 0ms});
+      log.simulator.run_for(20ms);
+    }
+    return term_of(log) - term;
+  };
+  EXPECT_THAT(hand_overs_in(1min), testing::AllOf(testing::Ge(3), testing::Le(7)));
+  EXPECT_LE(hand_overs_in(1min), 1);
+
+  for (size_t i = 0; i < 5; ++i)
+    log.node(i).set_link({});
+  log.simulator.run_for(2min);
+  EXPECT_EQ(hand_overs_in(1500ms), 1);
+}
+
 TEST(Log, AFullDiskIsReportedAndOutlived) {
   LogCluster log(1, 3);
   log.node(0).disk_faults().capacity_bytes = 0;

@@ -85,7 +85,7 @@ Heartbeats::Answer Heartbeats::on_heartbeat(NodeReport report) {
     throw Error(ErrorCode::kUnavailable, "{} cannot reach the log's leader", env_.address());
   }
   return {{view_.suspects(), leaders_epoch_, view_.failing_disks(), view_.slowest_cell(),
-           view_.reported_lost(), view_.unchecked(), view_.to_flush()},
+           view_.reported_lost(), view_.unchecked(), view_.to_flush(), view_.passed_over()},
           heard.known};
 }
 

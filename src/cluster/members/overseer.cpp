@@ -76,6 +76,10 @@ Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, Clust
     require_leadership();
     return load_room_.waits(ask.load, env_.now());
   });
+  member.give_notices([this] {
+    const Scarcity scarcity = follow_leadership() ? credit_->scarcity(env_.now()) : Scarcity();
+    return scarcity.for_all || !scarcity.paced.empty() ? encode(scarcity) : Bytes();
+  });
   tasks_.spawn(watch_forever());
   tasks_.spawn(clean_up_forever());
 }
@@ -124,22 +128,28 @@ void Overseer::require_leadership() {
 
 ReportCell::Reply Overseer::on_report(ReportCell request) {
   require_leadership();
+  lags_.note_log(state_.horizon().epoch, env_.now());
   std::vector<uint64_t> versions;
   for (AgedReport& aged : request.reports) {
     const NodeId node = aged.report.node;
     suspects_.erase(node);
-    credit_->note_progress(node, aged.report.epoch, env_.now());
+    note_progress(node, aged.report.epoch);
     versions.push_back(census_.record(std::move(aged.report), env_.now() - aged.age_ms * 1ms));
     note_return(node);
   }
   for (const auto& [node, epoch] : request.progress) {
-    credit_->note_progress(node, epoch, env_.now());
+    note_progress(node, epoch);
   }
   credit_->settle(suspects_, env_.now());
   reported_.wake_all();
   return {{suspects_, state_.horizon().epoch, failing_, credit_->slowest_cell(), lost_, unchecked_,
-           to_flush_},
+           to_flush_, lags_.passed_over()},
           std::move(versions)};
+}
+
+void Overseer::note_progress(NodeId node, Epoch epoch) {
+  credit_->note_progress(node, epoch, env_.now());
+  lags_.note_progress(node, epoch, env_.now());
 }
 
 void Overseer::note_return(NodeId id) {
@@ -174,9 +184,10 @@ void Overseer::set_lost(LostRanges lost, const Witnesses& checked) {
   }
 }
 
-void Overseer::inherit(LostRanges lost, std::set<NodeId> unchecked) {
-  lost_ = std::move(lost);
-  unchecked_ = std::move(unchecked);
+void Overseer::inherit(const ClusterView& view) {
+  lost_ = view.reported_lost();
+  unchecked_ = view.unchecked();
+  lags_.inherit(view.passed_over());
   checked_.clear();
 }
 
@@ -184,8 +195,8 @@ Task<AskCredit::Reply> Overseer::on_ask_credit(AskCredit ask) {
   for (const Time end = env_.now() + AskCredit::kHold; true;) {
     require_leadership();
     credit_->settle(suspects_, env_.now());
-    AskCredit::Reply reply = credit_->grant(ask, env_.now());
-    if (reply.bytes > 0 || env_.now() >= end) co_return reply;
+    const uint64_t bytes = credit_->grant(ask, env_.now());
+    if (bytes > 0 || env_.now() >= end) co_return bytes;
     co_await until(end, [this]() -> Task<> { co_await reported_.wait(); });
   }
 }
@@ -208,6 +219,8 @@ Task<> Overseer::watch_forever() {
       if (census_.silence(id, env_.now()) > settings_.suspect_after()) suspects_.insert(id);
       if (census_.is_failing(node)) failing_.insert(id);
     }
+    lags_.look(state_.layout(), suspects_, member_.round_trips(), env_.now());
+    credit_->excuse_until(lags_.catching_up_until());
     unchecked_.insert(suspects_.begin(), suspects_.end());
     std::erase_if(checked_, [&](const auto& node) {
       return suspects_.contains(node.first) || !state_.layout().node(node.first);
@@ -227,6 +240,7 @@ bool Overseer::follow_leadership() {
     suspects_.clear();
     failing_.clear();
     credit_.emplace(state_, settings_);
+    lags_.inherit(lags_.passed_over());
   }
   last_led_ = env_.now();
   return true;

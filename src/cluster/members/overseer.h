@@ -1,11 +1,12 @@
 // What a member of the log does besides voting. Any member serves the feed and the layout. The
-// leader also takes the census, gives out credit, advances the retention epoch, and abandons idle
-// loads. For the node's thread only.
+// leader also takes the census, replaces slow relays, gives out credit, advances the retention
+// epoch, and abandons idle loads. For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"
 #include "cluster/credit_bank.h"
 #include "cluster/members/heartbeats.h"
+#include "cluster/members/lag_watch.h"
 #include "cluster/state/load_room.h"
 #include "cluster/state/state.h"
 #include "log/member.h"
@@ -25,7 +26,7 @@ class Overseer {
   // `lost` allows for all that the `checked` nodes lack.
   void set_lost(LostRanges lost, const Witnesses& checked);
   // The last leader's word.
-  void inherit(LostRanges lost, std::set<NodeId> unchecked);
+  void inherit(const ClusterView& view);
 
  private:
   struct Sample {
@@ -38,6 +39,7 @@ class Overseer {
   Task<> wait_to_send(size_t items);
   void require_leadership();
   ReportCell::Reply on_report(ReportCell request);
+  void note_progress(NodeId node, Epoch epoch);
   void note_return(NodeId id);
   Task<AskCredit::Reply> on_ask_credit(AskCredit ask);
 
@@ -63,6 +65,7 @@ class Overseer {
   Witnesses checked_;
   Epoch to_flush_;
   std::optional<CreditBank> credit_;
+  LagWatch lags_{settings_};
   WaitList reported_;
   // It passes only while this node sees the log work, since no lease can be renewed otherwise.
   Duration working_time_{};

@@ -71,7 +71,7 @@ std::vector<Address> PeerHealth::relays() const {
   const PeerState best = state(relays.front());
   if (best == PeerState::kGood) return relays;
   for (const NodeId node : cell | std::views::reverse) {
-    if (std::ranges::count(ids, node) > 0) continue;
+    if (std::ranges::count(ids, node) > 0 || view_.passed_over().contains(node)) continue;
     if (node != view_.self() && state(node) >= PeerState::kSilent) continue;
     relays.insert(best == PeerState::kShunned ? relays.end() : relays.begin(),
                   view_.address_of(node));

@@ -59,6 +59,13 @@ void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
 
+tcp_info tcp_info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 tcp::endpoint local_endpoint(const Descriptor& socket) {
   tcp::endpoint endpoint;
   auto size = static_cast<socklen_t>(endpoint.capacity());
@@ -278,11 +285,15 @@ void Stream::give_up_when_unacknowledged() {
   set_option(impl_->socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
 }
 
+Flow Stream::flow() const {
+  const tcp_info info = tcp_info_of(impl_->socket.native_handle());
+  if (info.tcpi_retransmits >= 2) return Flow::kStuck;
+  return info.tcpi_unacked > 0 ? Flow::kOnItsWay : Flow::kAcknowledged;
+}
+
 uint64_t Stream::queue_at_most(Duration time) {
   const int socket = impl_->socket.native_handle();
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = tcp_info_of(socket);
   const uint64_t window = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
   const uint64_t bytes = std::clamp<uint64_t>(window * (time / 1us) / std::max(info.tcpi_rtt, 1U),
                                               kLeastQueuedBytes, INT_MAX);

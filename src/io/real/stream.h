@@ -33,6 +33,13 @@ class Tls {
   std::shared_ptr<Impl> impl_;
 };
 
+// How what was written to a stream fares.
+enum class Flow : uint8_t {
+  kAcknowledged,
+  kOnItsWay,
+  kStuck,  // Twice running, TCP has sent it again for want of an acknowledgement.
+};
+
 // One task may read while another writes. Destroying the stream closes it.
 class Stream {
  public:
@@ -48,6 +55,7 @@ class Stream {
   bool peer_is_certified() const;
   // Fails the connection when the other side has taken nothing of what was sent for some seconds.
   void give_up_when_unacknowledged();
+  Flow flow() const;
   // About how many bytes the link carries in `time`. The kernel then takes no more than that ahead
   // of sending it, so that what is written next does not wait long.
   uint64_t queue_at_most(Duration time);

@@ -17,6 +17,9 @@ constexpr Duration kQueuedTime = 40ms;
 constexpr Duration kLongestStep = 1s;
 // The sender cannot see a message move once the kernel or a proxy has taken it, so it is told.
 constexpr Duration kReceiptInterval = 50ms;
+constexpr Duration kBetweenFlowChecks = 150ms;
+// A link that large messages fill loses packets, and would do so on any connection.
+constexpr Duration kFullAfterTransfer = 3s;
 constexpr size_t kNonceBytes = 16;
 
 // Every release must be able to read this, so it never changes.
@@ -106,7 +109,8 @@ Task<> TcpNetwork::close_on_failure(Handle connection, Task<> work) {
     spdlog::warn("closed a connection with {}: {}", peer.empty() ? "a stranger" : peer,
                  error.what());
   }
-  const bool lost_nothing = connection->said_goodbye && connection->heard_goodbye;
+  const bool lost_nothing =
+      connection->is_spare || (connection->said_goodbye && connection->heard_goodbye);
   retire(*connection);
   connections_.erase(connection);
   if (receiver_ != nullptr && !lost_nothing) receiver_->on_disconnect(peer, error.what());
@@ -120,9 +124,10 @@ Task<> TcpNetwork::open(Connection& connection) {
   }
   connection.stream->give_up_when_unacknowledged();
   connection.sender = co_await shake_hands(*connection.stream, dialled);
-  if (dialled) co_return;
+  connection.is_open = true;
+  if (dialled && !std::exchange(connection.is_spare, false)) co_return;
   // The newest connection is the one to use: an older one may lead to a machine that lost power.
-  connection.peer = connection.sender;
+  if (!dialled) connection.peer = connection.sender;
   routes_[connection.peer] = &connection;
 }
 
@@ -158,6 +163,7 @@ Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
 Task<> TcpNetwork::receive_forever(Handle connection) {
   co_await with_timeout(kOpenTimeout, open(*connection));
   connection->tasks.spawn(close_on_failure(connection, send_forever(*connection)));
+  connection->tasks.spawn(close_on_failure(connection, replace_when_stuck(*connection)));
   connection->tasks.spawn(retire_when_idle(*connection));
   FrameReader frames(cluster_);
   for (Time next_receipt; true;) {
@@ -197,6 +203,7 @@ Task<> TcpNetwork::send_forever(Connection& connection) {
         has_large ? connection.stream->queue_at_most(kQueuedTime) : SIZE_MAX);
     if (!frames.empty()) {
       const Time began = Scheduler::current().now();
+      connection.has_written.notify();
       co_await connection.stream->write(std::move(frames));
       if (has_large) note_transfer(connection.peer, began);
     } else if (connection.retired && !std::exchange(connection.said_goodbye, true)) {
@@ -206,6 +213,31 @@ Task<> TcpNetwork::send_forever(Connection& connection) {
     } else {
       co_await connection.has_output.wait();
     }
+  }
+}
+
+Task<> TcpNetwork::replace_when_stuck(Connection& connection) {
+  Scheduler& scheduler = Scheduler::current();
+  const Address& peer = connection.peer;
+  for (Flow flow = Flow::kAcknowledged; true;) {
+    if (flow == Flow::kAcknowledged) co_await connection.has_written.wait();
+    co_await Scheduler::Sleep(scheduler, scheduler.now() + kBetweenFlowChecks);
+    flow = connection.stream->flow();
+    const auto route = routes_.find(peer);
+    if (flow != Flow::kStuck || route == routes_.end()) continue;
+    if (route->second == &connection) {
+      const auto is_dialling = [&](const Connection& each) {
+        return each.is_spare && each.peer == peer;
+      };
+      if (std::ranges::none_of(connections_, is_dialling)) add_connection(peer)->is_spare = true;
+      continue;
+    }
+    const auto transfers = transfers_.find(peer);
+    const bool is_full = transfers != transfers_.end() &&
+                         scheduler.now() - transfers->second.counted_until < kFullAfterTransfer;
+    if (!route->second->is_open || is_full) continue;
+    CW_PROBE("io.stuck_connection_replaced");
+    throw Error(ErrorCode::kUnreachable, "a connection got stuck, and was replaced");
   }
 }
 

@@ -3,7 +3,10 @@
 //
 // A connection that has been idle for a while is closed without losing a message: each side sends
 // what it still has and then an empty message, and dials afresh for anything later.
-// For the node's thread only.
+//
+// One on which nothing is acknowledged is replaced as soon as another can be opened: the trouble
+// may be that connection's alone, and once it has ended TCP waits as long again to find out. For
+// the node's thread only.
 #pragma once
 
 #include <list>
@@ -39,6 +42,10 @@ class TcpNetwork final : public Network {
     Address sender;  // What the peer calls itself. It may have been dialled by another name.
     std::optional<Stream> stream;
     Signal has_output;
+    Signal has_written;
+    bool is_open = false;
+    bool is_spare =
+        false;         // It was dialled beside a stuck one, and has no messages until it is open.
     bool used = true;  // Since it was last looked at.
     bool retired = false;
     bool said_goodbye = false;
@@ -57,6 +64,7 @@ class TcpNetwork final : public Network {
   Task<Address> shake_hands(Stream& stream, bool dialled);
   Task<> receive_forever(Handle connection);
   Task<> send_forever(Connection& connection);
+  Task<> replace_when_stuck(Connection& connection);
   void note_transfer(const Address& peer, Time since);
   Task<> retire_when_idle(Connection& connection);
   void retire(Connection& connection);

@@ -87,7 +87,8 @@ void Process::enter(EventQueue::Action action) {
 void Process::schedule_turn(Duration least_delay) {
   const std::optional<Time> wanted = next_turn();
   if (!alive_ || !wanted) return;
-  const Time time = std::max(*wanted - clock_offset_, events_.now() + least_delay);
+  const Time time =
+      std::max(*wanted - clock_offset_, events_.now() + least_delay) + hardware_.lateness;
   if (turn_at_ && *turn_at_ <= time) return;
   turn_at_ = time;
   events_.at(time, [this, time] {

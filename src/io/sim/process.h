@@ -12,6 +12,7 @@ struct Hardware {
   EventQueue& events;
   Drive drive;
   std::map<std::string, Bytes> marks;
+  Duration lateness{};
   std::function<void(const Address& to, Bytes message)> transmit;
   std::function<void(const std::string& reason)> on_halt;
 };

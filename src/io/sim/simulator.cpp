@@ -15,6 +15,8 @@ const Address kTestAddress = "test";
 
 class Machine;
 
+enum class Way : uint8_t { kOut, kIn };
+
 // The machines, and the network between them.
 class World {
  public:
@@ -113,6 +115,23 @@ class Machine final : public SimNode {
     return busy_until_ - now;
   }
 
+  void set_lateness(Duration lateness) override { hardware_.lateness = lateness; }
+  void set_link(LinkFaults link) override {
+    link_ = link;
+    link_free_at_ = {};
+  }
+  // The time until a message that gets to the link after `wait` has crossed it.
+  Duration cross_link(Way way, size_t bytes, Duration wait) {
+    constexpr size_t kHeaderBytes = 100;  // Of TCP, TLS and a frame.
+    if (link_.bytes_per_second == 0) return wait + link_.delay;
+    Time& free_at = link_free_at_[static_cast<size_t>(way)];
+    const Time now = world_.events.now();
+    free_at = std::max(free_at, now + wait) + Duration(1s) *
+                                                  static_cast<int64_t>(bytes + kHeaderBytes) /
+                                                  static_cast<int64_t>(link_.bytes_per_second);
+    return free_at - now + link_.delay;
+  }
+
   DiskFaults& disk_faults() override { return hardware_.drive.faults(); }
   DiskCopy copy_disk() const override { return hardware_.drive.copy(); }
   void restore_disk(const DiskCopy& copy) override {
@@ -144,12 +163,15 @@ class Machine final : public SimNode {
   Duration busy_time_{};
   double slowness_ = 1;
   NetworkLoad load_;
+  LinkFaults link_;
+  std::array<Time, 2> link_free_at_;  // For each way.
   std::vector<std::unique_ptr<sim::Process>> processes_;
 };
 
 void World::transmit(const Address& from, const Address& to, Bytes message) {
   events.mix(checksum(message));
-  const Duration queued = charge(from, to, message.size());
+  const Duration queued =
+      machines.at(from)->cross_link(Way::kOut, message.size(), charge(from, to, message.size()));
   if (events.random().chance(faults.drop)) return;
   if (events.random().chance(faults.duplicate)) deliver(from, to, message, queued);
   deliver(from, to, std::move(message), queued);
@@ -189,7 +211,8 @@ void World::deliver(const Address& from, const Address& to, Bytes message, Durat
 void World::receive(const Address& from, const Address& to, Bytes message) {
   sim::Process* process = process_at(to);
   if (process == nullptr) return disconnect(to, from, "Connection refused");
-  const Duration queued = charge(to, from, message.size());
+  const Duration queued =
+      machines.at(to)->cross_link(Way::kIn, message.size(), charge(to, from, message.size()));
   if (queued == Duration{}) return process->receive(from, std::move(message));
   events.after(queued, [process, from, message = std::move(message)]() mutable {
     process->receive(from, std::move(message));

@@ -45,6 +45,12 @@ struct NetworkLoad {
   size_t peers = 0;  // To which it has sent. Each would take a connection.
 };
 
+// One machine's link. Each way has a queue, in which nothing overtakes and nothing is dropped.
+struct LinkFaults {
+  Duration delay{};
+  uint64_t bytes_per_second = 0;  // 0 for no limit.
+};
+
 struct DiskFaults {
   Duration min_delay = 50us;
   Duration max_delay = 2ms;
@@ -91,6 +97,11 @@ class SimNode {
   virtual void set_slowness(double slowness) = 0;
   // All the time that its queue has been given.
   virtual Duration busy_time() const = 0;
+
+  // Each turn of its event loop comes this much late, as on a starved machine.
+  virtual void set_lateness(Duration lateness) = 0;
+  // Messages that are on their way stay as late as they were.
+  virtual void set_link(LinkFaults link) = 0;
 
   virtual DiskFaults& disk_faults() = 0;
   virtual DiskCopy copy_disk() const = 0;

@@ -8,7 +8,7 @@ namespace chunkwise::simulation {
 
 class Core {
  public:
-  Core(SimNode& machine, double slowness) : machine_(machine), slowness_(slowness) {
+  Core(SimNode& machine, const double& slowness) : machine_(machine), slowness_(slowness) {
     machine.set_slowness(slowness);
   }
 
@@ -29,7 +29,7 @@ class Core {
 
  private:
   SimNode& machine_;
-  double slowness_;
+  const double& slowness_;  // A phase may change it.
   Semaphore turn_{1};
 };
 

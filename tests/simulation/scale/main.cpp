@@ -31,6 +31,8 @@ int main(int argc, char** argv) {
   app.add_option("--job-ms", options.job_ms, "What a job's pieces take of each core");
   app.add_option("--in-flight", options.rates.in_flight, "Further scans, each begun as one ends");
   app.add_option("--burst", options.burst, "Times the usual writes");
+  app.add_option("--slow", options.slow, "How many times slower the slow phases make a machine")
+      ->check(CLI::Range(1.0, 1000.0));
   app.add_option("--ranges-per-node", options.ranges_per_node)->check(CLI::Range(0.1, 100.0));
   app.add_option("--range-bytes", options.range_bytes, "What the load puts in each range");
   app.add_option("--batches", options.rates.batches, "Writes a second");

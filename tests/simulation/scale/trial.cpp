@@ -34,22 +34,32 @@ double print_waits(std::string_view what, std::vector<Traffic::Wait> waits) {
 }  // namespace
 
 const std::map<std::string, Trial::Phase>& Trial::phases() {
-  static const std::map<std::string, Phase> kPhases{{"load", &Trial::load},
-                                                    {"rest", &Trial::rest},
-                                                    {"jobs", &Trial::run_jobs},
-                                                    {"writes", &Trial::write},
-                                                    {"both", &Trial::run_both},
-                                                    {"burst", &Trial::burst},
-                                                    {"kill-leader", &Trial::kill_leader},
-                                                    {"kill-relay", &Trial::kill_relay},
-                                                    {"pause-relay", &Trial::pause_relay},
-                                                    {"slow-relay", &Trial::slow_relay},
-                                                    {"lose-node", &Trial::lose_data_node},
-                                                    {"kill-domain", &Trial::kill_domain},
-                                                    {"lose-zone", &Trial::lose_zone},
-                                                    {"double", &Trial::double_up},
-                                                    {"restart", &Trial::restart_all},
-                                                    {"grow", &Trial::grow}};
+  static const std::map<std::string, Phase> kPhases{
+      {"load", &Trial::load},
+      {"rest", &Trial::rest},
+      {"jobs", &Trial::run_jobs},
+      {"writes", &Trial::write},
+      {"both", &Trial::run_both},
+      {"burst", &Trial::burst},
+      {"kill-leader", &Trial::kill_leader},
+      {"kill-relay", &Trial::kill_relay},
+      {"pause-relay", &Trial::pause_relay},
+      {"slow-leader", &Trial::slow_leader},
+      {"slow-leader-link", &Trial::slow_leader_link},
+      {"slow-leader-disk", &Trial::slow_leader_disk},
+      {"slow-follower-link", &Trial::slow_follower_link},
+      {"slow-relay", &Trial::slow_relay},
+      {"slow-relay-link", &Trial::slow_relay_link},
+      {"slow-relays", &Trial::slow_relays},
+      {"slow-node-link", &Trial::slow_node_link},
+      {"slow-cell", &Trial::slow_cell},
+
+      {"lose-node", &Trial::lose_data_node},
+      {"kill-domain", &Trial::kill_domain},
+      {"lose-zone", &Trial::lose_zone},
+      {"double", &Trial::double_up},
+      {"restart", &Trial::restart_all},
+      {"grow", &Trial::grow}};
   return kPhases;
 }
 
@@ -69,7 +79,7 @@ Trial::Trial(const TrialOptions& options)
 
 void Trial::give_core(Server& server) {
   const double drawn = std::pow(options_.unevenness, world_.random().fraction() - 0.5);
-  const double slowness = slowness_.try_emplace(server.env.address(), drawn).first->second;
+  const double& slowness = slowness_.try_emplace(server.env.address(), drawn).first->second;
   auto core = std::make_shared<Core>(world_.simulator.node(server.env.address()), slowness);
   if (options_.job_ms == 0) return;
   const double range_seconds = options_.job_ms / 1e3 * static_cast<double>(options_.nodes) /
@@ -153,13 +163,6 @@ void Trial::kill_relay() {
 
 void Trial::pause_relay() {
   measure_fault("a relay is paused", {some_cell().back()}, true, 5s, 3s);
-}
-
-void Trial::slow_relay() {
-  const Address relay = some_cell().back();
-  world_.simulator.node(relay).set_slowness(8);
-  measure_traffic("a relay has an eighth of its speed", options_.rates, 8s);
-  world_.simulator.node(relay).set_slowness(slowness_.at(relay));
 }
 
 void Trial::lose_data_node() {

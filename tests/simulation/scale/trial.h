@@ -21,6 +21,7 @@ struct TrialOptions {
   double job_ms = 0;      // What a job's pieces take of each core.
   double burst = 4;       // Times the usual writes.
   double seconds = 120;   // For which a zone is lost, or a doubled cluster is watched.
+  double slow = 8;        // Times what messages usually cost, on a machine that a phase slows.
   double ranges_per_node = 2;
   size_t range_bytes = 16 << 10;
   Traffic::Rates rates{.batches = 200, .jobs = 10, .batch_bytes = 4096};
@@ -51,13 +52,25 @@ class Trial {
   void kill_leader();
   void kill_relay();
   void pause_relay();
-  void slow_relay();
   void lose_data_node();
   void kill_domain();
   void lose_zone();
   void restart_all();
   void grow();
   void double_up();
+
+  // slow_phases.cpp
+  void slow_leader();
+  void slow_leader_link();
+  void slow_leader_disk();
+  void slow_follower_link();
+  void slow_relay();
+  void slow_relay_link();
+  void slow_relays();
+  void slow_node_link();
+  void slow_cell();
+  void measure_slow_link(std::string_view name, const Address& address);
+  void measure_slow_cores(std::string_view name, const std::vector<Address>& addresses);
 
   void give_core(Server& server);
   void add_machines(size_t count);

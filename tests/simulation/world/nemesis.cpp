@@ -18,7 +18,7 @@ void Nemesis::strike() {
     void (Nemesis::*apply)(Machine&);
     int weight;
   };
-  static constexpr std::array<Fault, 20> kFaults{{
+  static constexpr std::array<Fault, 22> kFaults{{
       {"stop", &Nemesis::stop_process, 6},
       {"pause", &Nemesis::pause, 4},
       {"reboot", &Nemesis::reboot, 2},
@@ -39,6 +39,8 @@ void Nemesis::strike() {
       {"slow disk", &Nemesis::slow_disk, 3},
       {"return from the past", &Nemesis::return_from_the_past, 2},
       {"hide segments", &Nemesis::hide_segments, 2},
+      {"slow link", &Nemesis::slow_link, 3},
+      {"starve", &Nemesis::starve, 2},
   }};
   watch_repair();
   if (random_.chance(0.45)) return recover_something();
@@ -84,6 +86,8 @@ void Nemesis::revive(Machine& machine) {
   }
   if (machine.destroyed) return;
   machine.node.disk_faults() = world_.scenario.disk;
+  machine.node.set_link({});
+  machine.node.set_lateness({});
   machine.paused = false;
   machine.node.resume();
   machine.node.start();
@@ -133,6 +137,16 @@ void Nemesis::ambush(Machine& /*machine*/) {
 
 void Nemesis::slow_disk(Machine& machine) {
   machine.node.disk_faults().max_delay = random_.between(50ms, 800ms);
+}
+
+void Nemesis::slow_link(Machine& machine) {
+  machine.node.set_link(random_.chance(0.5)
+                            ? LinkFaults{.delay = random_.between(20ms, 300ms)}
+                            : LinkFaults{.bytes_per_second = 20'000 + random_.below(100'000)});
+}
+
+void Nemesis::starve(Machine& machine) {
+  machine.node.set_lateness(random_.between(5ms, 100ms));
 }
 
 void Nemesis::cut_network(Machine& machine) {

@@ -30,6 +30,8 @@ class Nemesis {
   void crash_all(Machine& machine);
   void ambush(Machine& machine);
   void slow_disk(Machine& machine);
+  void slow_link(Machine& machine);
+  void starve(Machine& machine);
   void cut_network(Machine& machine);
   void jump_clock(Machine& machine);
   void fill_disk(Machine& machine);
