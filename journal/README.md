@@ -36,6 +36,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Writes that could not be delivered](undeliverable-writes.md)
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [When intake chunks may go](trimming.md)
+- [Trimming past a minority](leaving-behind.md)
 - [What a written record costs](ingest-cost.md)
 - [Pacing a table that outruns one range](pacing-a-table.md)
 - [Room to drop a table on a full disk](disk-reserve.md)
@@ -52,6 +53,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 ## The store: placement
 
 - [Balancing without shuffling](balancing.md)
+- [Changing many ranges at once](changing-many-ranges.md)
 - [Far holder sets, carried in the command](far-holder-sets.md)
 - [A node for every eight cores](a-node-for-every-eight-cores.md)
 

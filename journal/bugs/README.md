@@ -547,6 +547,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 ## Slow was taken for dead, or a wait had no end
 
+- [hang-1031, hang-1032: A lost zone, or one slow node, stopped all writes](hang-1031-a-minority-stopped-all-writes.md)
 - hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)
 - hang-7: [Commands and saves stayed on a node that was cut off, and a lost reply cost 35 s](hang-7-commands-and-saves-on-a-node-that-is-cut-off.md)
 - hang-7: [Clients did not get away from a node that could not serve them](hang-7-failover-fails.md)

@@ -1,0 +1,51 @@
+# Trimming past a minority
+
+**Problem.** The trim waited for every holder, and at `max_untrimmed_bytes` every write was refused. Three mechanisms got round a dead holder: parking its ranges (if they were at most a third),
+taking it out of each range when "pressed", and replacing it. Each cost a command or a repacking for each range, and none knew a slow node from a sound one. So a lost zone
+([hang-1031](bugs/hang-1031-a-minority-stopped-all-writes.md)) or one slow node stopped all writes. [An earlier entry](trimming.md) had rejected passing a holder, as that "would break the rule that every holder can catch up".
+But a node that starts on an old disk already breaks that rule, and mends itself by copying. Only the counting of copies relied on it.
+
+## What the log records
+
+These were reasoned, not built.
+
+| option | verdict |
+|---|---|
+| Nothing: the planner passes silent holders (an 8-line prototype) | the balancer could then drop a sound holder beside an outdated one, and leave one copy. A new leader would wait for the dead again |
+| One command that takes a node out of all its ranges | 400,000 ranges of 150 bytes to 8,000 nodes, and as many moves when the zone is back. The sets of holders are forgotten |
+| A mark on each copy | the same size |
+| **A mark on each node** | 2,667 entries for a zone. It returns with no command at all, as each node copies its own ranges |
+
+A mark on a node is coarse: one damaged range would spoil all its other copies. So the mark only decides what *counts* (for `status`, `can-stop` and removing a holder). How far the trim may go is worked out for each range, from the reports.
+Two marked nodes that share a range therefore stop nothing, if one of them has that range.
+
+That would be a walk over all ranges twice a second for as long as a zone is away. The layout now counts ranges by their set of holders, of which there are about as many as nodes, and only sets with two laggards are opened.
+
+Two races needed a rule in the log. A holder may be removed between a trim's plan and its commit, so the trim is refused if a changed range has two holders and one is being passed. And word that a node has caught up may come after it was left behind again, so it counts only if its layout had the mark.
+
+## Who is slow
+
+Being passed costs a node all its ranges, so it should happen late, and not to a node that is merely the last of an overloaded cluster. A node is measured against the median holder: it must lack what that had synced five heartbeats ago,
+and passing it must free a quarter of the quota. The times count from when nodes were told to sync at once; otherwise `flush_interval` is added, since sound nodes are that far apart.
+
+## Coming back
+
+A copy must catch up from intake chunks, so a trim that follows the majority outdates every copy that takes longer than a flush. My first thought was to keep half the quota while any node is behind. That makes all nodes flush every second for hours.
+Instead a marked node reports the epoch of each copy on its way, and the trim waits for those as for any holder, until it is urgent again.
+
+The balancer would have replaced every holder that lacked a copy for a minute, and so copied a returning zone twice. A node now has a minute from the last copy that it mended.
+
+A test of this first failed with 43 copies for 8 ranges. I blamed a copy that is in use before its first sync, which does report epoch 0 and is now left out. The count stayed at 43: the test's disk took longer to sync than its quota took to fill, and such a node can never catch up.
+
+## A zone
+
+A zone that is silent is more likely cut off than destroyed, and the other two would have to take half as much again. So its ranges wait for `replace_zone_after`. Only that holder is excused: a range that loses another is repaired at once, and the log's seats move as before.
+A failure domain counts as a zone from eight nodes and a tenth of the cluster, because by default every machine is a domain.
+
+## What went
+
+Parking of ranges that have their majority, and all that the balancer did when "pressed": dropping holders, ending a maintenance early, and a shorter patience. Parking stays for ranges without a majority, whose writes have no other two copies.
+
+## Not done
+
+A node that is back copies whole ranges, though it lacks only the newest writes. Segments differ from node to node, so a difference would have to be read by epoch, and deletes are kept only for `snapshot_retention`.
