@@ -59,3 +59,37 @@ A cold run had grown to 32 minutes. These changes were timed only on a machine w
 Not done: ASan's stacks of allocations take 5 to 9% of the sanitized tests' time, but a report is of little use without them.
 
 A fault script that sometimes failed its set-up was no fault of the product. It picks a free port, closes it and gives it to a node; in 1 of about 500 starts the port was taken meanwhile.
+
+## After release 0.5
+
+CI had refused two of five submissions, each for one test. Three causes were in the product: [two accounts of a driver's time](bugs/promise-1200-two-accounts-of-a-drivers-time.md),
+[page files that hung on a sample](bugs/hang-1201-a-sample-chose-who-got-page-files.md) and [ports](bugs/promise-1202-up-took-a-stopped-nodes-port.md). The tests that changed are [listed](weakened-tests.md#since-release-05).
+
+All cluster tests then ran once at a load of 70 to 100 on 24 cores, which is far more than CI's. Of about 2,550, two failed by chance.
+
+| test | cause |
+|---|---|
+| `test_a_job_that_timed_out_counts_for_its_user` | I guessed the light user's cold driver. But that user had 12 to 19 ms in every run. The heavy job is stuck in its driver, which got as little as 5% of a core |
+| `test_bursts_of_large_writes_wait_for_memory` | a read waited over 30 s for the flush, which is [hang-10](bugs/hang-10-stalls-under-bursts.md) |
+
+The seven tests of `test_costs.py` that must reach a state within a timeout of 2 to 5 s passed 56 runs of 56 at that load, and are unchanged. No way to make a deadline pass on demand was built:
+a jump of the node's clock would also fire its other timers. Two sleeps stay, in `test_full_disks.py` and `test_library_files.py`. No event shows there, and a slow machine makes them check less, but not fail.
+
+### Stalls
+
+Neither test that had failed on a stall did so again. At that load the longest turn took 12 to 14 ms in `test_ten_thousand_chunks…`, and 3 to 5 ms in `test_a_result_past_the_nodes_room…`, against the failures' 52 to 81.
+I suspected that the second frees its 215 blocks of 1 MiB in one turn, but four runs showed no such turn. So the cause is unproven, and the earlier traces point to neighbours. Both now run alone.
+
+| a measure that leaves out the host's pauses | result |
+|---|---|
+| count the timer's ticks that the thread gets | **rejected.** On a busy machine, 60 ms of real work got as few as none, and often under 30 ms' worth. It would hide real stalls |
+| look for jumps of the thread's clock | none over 8 ms in 90 s, with or without touching fresh pages |
+
+### The schedule
+
+| change | evidence |
+|---|---|
+| 13 cluster tests at a time on 32 cores, not 10 | they took 537 s, and clang-tidy ended 183 s before them. By proportion that saves about 120 s |
+| a cluster's files are removed 16 at a time | the disk discards each file's blocks at once. 600 files took 1.5 and 1.8 s in turn, and 0.17 and 0.21 s so. One test's 8,500 had taken 38 to 55 s |
+| a stage needs only its programs | a failed linter or unit test had hidden the cluster tests |
+| not done: cluster tests beside the sanitized build and tests | those keep all cores busy, and clang-tidy would then have no gap to fill. They also free much memory, which counts as others' stalls |

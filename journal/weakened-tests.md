@@ -64,9 +64,13 @@ These await a second reader.
 | test | change |
 |---|---|
 | `test_under_faults.py`, all but the test of cut links | each run keeps its seed, faults and time, and then goes on for up to 240 s until it has the counts that it asserts. The minimums are the same. The checkpoint's path must now have a count above 0, where its name was enough |
-| `test_a_burst_of_large_writes_that_are_read_back…[300]`, and `test_bursts_of_large_writes_wait_for_memory` | **the tests were wrong.** They allow each request 300 s, but opened the table with the default of 30, which is the open bug hang-10. Opening now gets 300 s too. The case `[30]` is as it was |
+| `test_a_burst_of_large_writes_that_are_read_back…[300]`, and `test_bursts_of_large_writes_wait_for_memory` | **the tests were wrong.** They allow each request 300 s, but opened the table with the default of 30, which is the open bug hang-10. Opening now gets 300 s too, and so does the closing scan of the second, which was seen to fail after 30 s at a load of 90. **The product is no better.** The case `[30]` is as it was |
 | `test_ten_thousand_chunks…`, `test_a_result_past_the_nodes_room…` | marked `alone`, with the same limit of 50 ms |
 | `test_clients_check_the_name_in_a_certificate`, `test_deployment_by_hand`, `test_a_node_starts_from_the_packaged_config_file`, `test_the_deployment_examples`, `test_machines.py` | only their ports: they come from `free_ports`, which reserves them |
+| `test_a_job_that_timed_out_counts_for_its_user` | **the test was wrong.** It took 3 s on the clock for seconds of work, but at a load of 90 the job got 0.15 to 1.1 s. It now runs such jobs until the kernel has counted 2 s for the node's drivers and workers. The 3 s and the 90% stay |
+| `test_node_that_gives_up_its_seeds_survives_a_reboot` | waits for the flag on the disk, where it slept for 1 s |
+| `test_a_founder_that_is_killed_at_once…` | waits for the node to serve or end, and then has its 4 s to connect. So the start itself may take 60 s |
+| `test_segments_that_fail_to_be_read_for_a_while…` | stricter: after its sleep, every node must have saved its manifest |
 | the fuzzers in CI | 50,000 inputs each from seed 1, in place of 5 s from a new seed, which gave 10,000 to 45,000. RapidCheck has seed 1. `./dev fuzz` draws new seeds for both |
 
 ## Left open
@@ -74,7 +78,7 @@ These await a second reader.
 - **`test_a_later_purge_does_not_hide…`** failed in one of two runs of all cluster tests on a busy machine: the node answered a count while its disk was stuck. The cause is not known, nor whether it still had the record.
 - **A stall of 52 ms**, against 50, failed `test_ten_thousand_chunks…` in the other run. It was not traced.
 - **Two more failures with six tests at a time on four cores**, each once. `test_a_result_past_the_nodes_room_makes_way_for_jobs` stalled for 68 ms, and for 5 to 13 ms in seven reruns. A profile of one of those shows the kernel freeing pages, in `recvmsg` and in the allocator's `madvise`, as in hang-10.
-  `test_a_job_that_timed_out_counts_for_its_user` gave the heavy user 88% of the time, against 90: that job gets a fixed 3 s, while a starved machine slows the other. Neither was traced as it failed, and both are unchanged.
+  The other, `test_a_job_that_timed_out_counts_for_its_user`, is explained above.
 - **A late split.** With three of them and 50 busy processes on four cores, `test_ten_thousand_chunks…` missed its 120 s in two runs of three. Merges and moves went on, at three moves a second, and only the split was missing.
   Either the starved writer had not filled the range, or the range waited behind the drain, during which it may not split. The second is now fixed, as hang-744. The test is unchanged, and three more runs under a yet heavier load were cut off after 400 s, with no result.
 - **`test_union_find_of_five_times_the_limit_gets_a_page_file`** failed once on a very busy machine, and passed three runs beside 40 busy processes. Its page file lasts under 6 s, and it looked for it among the mappings of every process on the machine.

@@ -13,6 +13,7 @@ import socket
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import chunkwise
@@ -59,6 +60,15 @@ def free_ports(count):
         if len(ports) == count:
             return ports
     raise OSError(f"there are no {count} free ports in a row")
+
+
+def remove_folder(folder):
+    """On a disk that discards freed blocks at once, each file takes milliseconds of waiting."""
+    with ThreadPoolExecutor(16) as pool:
+        for parent, _, names in os.walk(folder):
+            for name in names:
+                pool.submit(os.unlink, os.path.join(parent, name))
+    shutil.rmtree(folder)  # It reports any file that could not be removed.
 
 
 def children(pid):
@@ -175,6 +185,20 @@ class LocalCluster:
         forked = [pid for zygote in children(self.nodes[node]["pid"]) for pid in children(zygote)]
         return [pid for pid in forked if name_and_state(pid)[0] == name]
 
+    def job_seconds(self, node):
+        """The processor time of all its drivers and workers so far, by the kernel's account."""
+
+        def ticks(pid, fields):
+            with contextlib.suppress(OSError):  # It has just ended, and will be its zygote's.
+                stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+                return sum(map(int, stat[fields]))
+            return 0
+
+        zygotes = children(self.nodes[node]["pid"])
+        ended = sum(ticks(zygote, slice(13, 15)) for zygote in zygotes)
+        living = sum(ticks(pid, slice(11, 13)) for zygote in zygotes for pid in children(zygote))
+        return (ended + living) / os.sysconf("SC_CLK_TCK")
+
     def stall(self, *nodes):
         """Freezes the idle workers, so that each node's share of the next job waits for `release`.
 
@@ -207,7 +231,7 @@ class LocalCluster:
         for log in sorted(self.folder.rglob("*.log")):
             lines = log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
             print(f"--- {log.relative_to(self.folder)}", *lines, sep="\n")
-        shutil.rmtree(self.folder)
+        remove_folder(self.folder)
 
     def _signal_workers(self, node, number):
         workers = self.processes(node)

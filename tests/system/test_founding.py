@@ -240,7 +240,8 @@ def test_node_that_gives_up_its_seeds_survives_a_reboot(nodes, tmp_path):
     nodes.start(0, [])
     nodes.assert_has_the_writes(0)
     wait_until(lambda: not list(tmp_path.glob("keys0/*-seeded-*")))
-    time.sleep(1)  # Its disk records the same.
+    landmark = tmp_path / "data0/commit-log-voters"  # It ends with `seeded` and `trusted`.
+    wait_until(lambda: not landmark.read_bytes()[-2], what="the same on its disk")
     nodes.power_off(0)
     nodes.start(0, [])
     nodes.assert_has_the_writes(0)
@@ -359,6 +360,7 @@ def test_a_founder_that_is_killed_at_once_can_still_create_its_cluster(nodes):
         assert nodes.processes[0].poll() is None
     nodes.kill(0)
     nodes.start(0, [], "--found")
+    wait_until(lambda: "serving as" in nodes.log(0) or nodes.processes[0].poll() is not None)
     chunkwise.connect(nodes.addresses[0], timeout=4, **nodes.login).close()
 
 

@@ -207,7 +207,7 @@ def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
 
     with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
         list(pool.map(write, range(batches)))
-    assert [record.id for record in table.scan(["id"])] == list(range(batches))
+    assert [record.id for record in table.scan(["id"], timeout=300)] == list(range(batches))
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)

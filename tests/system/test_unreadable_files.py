@@ -202,8 +202,10 @@ def test_segments_that_fail_to_be_read_for_a_while_serve_again(start_cluster, si
             os.truncate(file, 0)  # Under a mapping, that acts as a disk that fails its reads.
     logs = list(cluster.folder.glob("node?.log"))
     wait_until(lambda: all("is lost" in log.read_text() for log in logs), what="the damage")
+    manifests = {file: file.read_bytes() for file in cluster.folder.glob("node?/manifest")}
     db.create_table("other", COLUMNS, ["id"]).write(rows(0, 1))
-    time.sleep(3)  # It saves its manifest.
+    time.sleep(3)  # More than `flush_interval`.
+    wait_until(lambda: all(file.read_bytes() != old for file, old in manifests.items()))
     if restarted:
         cluster.kill_all()
     for file, contents in files.items():

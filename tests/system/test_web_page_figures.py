@@ -66,7 +66,9 @@ def time_out(job):
 
 def test_a_job_that_timed_out_counts_for_its_user(cluster, payments, page):
     with payments_of("heavy", cluster) as heavy, payments_of("light", cluster) as light:
-        time_out(submit(heavy, "cheap_then_costly", timeout=3))
+        # One job is enough, unless the machine is so busy that it gets little of its three seconds.
+        while cluster.job_seconds(0) < 2:
+            time_out(submit(heavy, "cheap_then_costly", timeout=3))
         submit(light, "outliers", {"label": ""}).result()
     sign_in(page, cluster)
     shares = {row["user"]: int(row["share of it"].rstrip("%")) for row in page.rows("Users")}
