@@ -500,7 +500,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-672: Administrators' changes, grants and tags could swell the log's history](hang-672-changes-that-nothing-paced.md)
 - [hang-673: A hundred small loads ended a node's maintenance](hang-673-small-loads-ended-a-maintenance.md)
 - [hang-676: Large pages beside many staged parts pass the smallest nodes' memory](hang-676-large-pages-beside-staged-parts.md)
-- [hole-675: Tables from a backup of 0.4 count for nobody](hole-675-tables-from-older-backups.md)
+- [hole-675: Tables from a backup of 0.4 counted for nobody](hole-675-tables-from-older-backups.md)
 - [hang-677: Presplits with long keys that fill their room pass the nodes' memory](hang-677-presplits-that-fill-their-room.md)
 - [hole-742: An audit event that was longer than its table's share was dropped whole](hole-742-a-long-audit-event-was-dropped-whole.md)
 - [hang-800: Pages that waited for room held up writes and live loads](hang-800-waiting-pages-held-up-others.md)

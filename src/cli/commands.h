@@ -148,6 +148,7 @@ struct BackupOptions {
   std::string place;
   std::vector<std::string> tables;  // All, if none is named.
   std::vector<uint64_t> numbers;    // Of backups.
+  std::vector<std::string> owners;  // TABLE=USER.
   std::optional<uint64_t> keep;
   bool full = false;
   bool through_client = false;

@@ -439,6 +439,8 @@ class CommandLine {
         add_backup_command(nullptr, "restore", "Create the tables and users of a backup",
                            [this] { restore(target_, backup_); });
     add_list(restoring, "--table", backup_.tables, "Only this table, and no users");
+    add_list(restoring, "--owner", backup_.owners,
+             "TABLE=USER, whose share of the disks it counts toward; TABLE= for nobody's");
     restoring.add_option("--backup", backup_.numbers, "Its number; the newest unless given")
         ->expected(1)
         ->allow_extra_args(false);

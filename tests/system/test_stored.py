@@ -1,5 +1,6 @@
 """Folders that earlier builds wrote give the answers that they gave then."""
 
+import json
 import re
 import shutil
 import struct
@@ -12,6 +13,7 @@ import stored_placement
 from ledgers import probe
 from local_cluster import wait_until
 from stored_cluster import at_the_addresses, expected_records
+from test_backups_after_purges import checksum
 from test_http import Api
 
 import chunkwise
@@ -109,10 +111,30 @@ def test_replaying_a_stored_log_leaves_every_range_with_its_holders(stored, tmp_
         assert segments(folder) == segments(stored)
 
 
-@pytest.mark.known_issue("hole-675", raises=AssertionError)
 def test_a_table_from_a_backup_of_0_4_counts_for_its_maker(start_cluster):
     """Release 0.4 saved one empty table, `own`, that the user ann had made."""
     cluster = start_cluster(1, node_memory_bytes="256M")
     cluster.command("restore", Path(__file__).parent / "stored_backups/0.4-a-users-table")
     with closing((api := Api(cluster)).connection):
         assert [table["creator"] for table in api.post("/v1/backup")["tables"]] == ["ann"]
+
+
+@pytest.mark.parametrize("owner", ["bob", ""])
+def test_an_old_table_with_two_administrators_needs_its_owner(start_cluster, tmp_path, owner):
+    place = shutil.copytree(Path(__file__).parent / "stored/0.3/backup", tmp_path / "backup")
+    sealed = json.loads((place / "backup.json").read_text())
+    sealed["contents"]["users"] += [
+        {"name": name, "admin": False, "rights": {"payments": "admin"}} for name in ("ann", "bob")
+    ]
+    contents = json.dumps(sealed["contents"], separators=(",", ":"), ensure_ascii=False)
+    sealed["checksum"] = checksum(contents.encode())
+    (place / "backup.json").write_text(json.dumps(sealed))
+    cluster = start_cluster(1, node_memory_bytes="256M")
+    assert "which of ann, bob made" in cluster.command("restore", place, check=False).stderr
+    for wrong in "payments", "payments=cy", "refunds=bob":
+        refusal = cluster.command("restore", place, "--owner", wrong, check=False)
+        assert "--owner takes TABLE=USER" in refusal.stderr
+    assert cluster.connect().tables() == []
+    cluster.command("restore", place, "--owner", f"payments={owner}")
+    with closing((api := Api(cluster)).connection):
+        assert [table["creator"] for table in api.post("/v1/backup")["tables"]] == [owner]

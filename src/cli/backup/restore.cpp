@@ -2,6 +2,7 @@
 // of the draft and of its loads follow from the backup, so a second run finds what the first did.
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include "base/checksum.h"
 #include "cli/backup/repository.h"
@@ -37,6 +38,46 @@ void choose_tables(BackupListing& backup, const std::vector<std::string>& names)
   std::erase_if(backup.tables, [&](const auto& table) {
     return !names.empty() && std::ranges::count(names, table.first) == 0;
   });
+}
+
+// Releases up to 0.4 did not say who made a table. Its maker was given `admin` on it.
+std::string administrator_of(const std::string& table, const Json& users) {
+  std::vector<std::string> found;
+  for (const Json& user : users) {
+    if (user.value("admin", false) || user.at("rights").value(table, "") != "admin") continue;
+    found.push_back(user.at("name"));
+  }
+  if (found.size() < 2) return found.empty() ? "" : found.front();
+  throw Error(ErrorCode::kInvalidInput,
+              "the backup does not say which of {1} made the table '{0}', so nothing was restored; "
+              "say whose share of the disks it counts toward, as in --owner {0}={2}, or --owner "
+              "{0}= for nobody's",
+              table, absl::StrJoin(found, ", "), found.front());
+}
+
+// For whom each table is to count.
+Json choose_owners(const BackupListing& backup, const std::vector<std::string>& assignments) {
+  Json owners = Json::object();
+  for (const std::string& assignment : assignments) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(assignment, '=');
+    const auto& [table, owner] = parts;
+    const auto is_owner = [&](const Json& user) { return user.at("name") == parts.second; };
+    if (assignment == table || !backup.tables.contains(table) ||
+        (!owner.empty() && std::ranges::none_of(backup.users, is_owner))) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "--owner takes TABLE=USER, for a table that is restored and a user in the "
+                  "backup, not '{}'",
+                  assignment);
+    }
+    owners[table] = owner;
+  }
+  for (const auto& [name, table] : backup.tables) {
+    if (owners.contains(name)) continue;
+    owners[name] = table.description.contains("creator")
+                       ? table.description.at("creator").get<std::string>()
+                       : administrator_of(name, backup.users);
+  }
+  return owners;
 }
 
 // Releases up to 0.4 took any empty table of a placeholder's shape for one, and did not say so.
@@ -105,6 +146,9 @@ class Restore {
                  entry.has_all_tables ? "" : ", which has only some tables");
     }
     choose_tables(backup_, options.tables);
+    owners_ = choose_owners(backup_, options.owners);
+    // What an earlier run has staged of them stays.
+    if (!options.owners.empty()) draft_number_ = checksum(to_text(owners_), draft_number_);
     draft_number_ = checksum_of_loads(backup_, draft_number_);
     client_ = target.connect();
     workers_.emplace(target, options.through_client);
@@ -129,6 +173,8 @@ class Restore {
     if (!made.empty()) draft.publish();
     for (const auto& [name, table] : backup_.tables) {
       report_restored(name, table);
+      if (table.description.contains("creator") || owners_.at(name) == "") continue;
+      fmt::print("  it counts toward the share of {}\n", owners_.at(name).get<std::string>());
     }
     if (!has_users()) return;
     fmt::print("restored {} users; give each a new token with `chunkwise token add`\n", added);
@@ -154,14 +200,10 @@ class Restore {
   // They appear with the draft's tables. Naming those gets the call refused if the draft is gone.
   uint64_t import_users() {
     const std::string path = fmt::format("/v1/import-users?draft={}", draft_number_);
-    Json creators = Json::object();
-    for (const auto& [name, table] : backup_.tables) {
-      creators[name] = table.description.value("creator", "");
-    }
     uint64_t added = 0;
     for (const Json& users :
          has_users() ? split_users(backup_.users) : std::vector<Json>(1, Json::array())) {
-      const Json body = {{"users", users}, {"creators", creators}};
+      const Json body = {{"users", users}, {"creators", owners_}};
       added += client_->change("POST", path, body).at("added").get<uint64_t>();
     }
     return added;
@@ -255,6 +297,7 @@ class Restore {
   const BackupOptions& options_;
   Repository repository_;
   BackupListing backup_;
+  Json owners_;
   bool is_format_1_ = false;  // Its pages get their numbers as they are sent, so it cannot go on.
   uint64_t draft_number_ = secure_random_number();
   std::unique_ptr<ApiClient> client_;
