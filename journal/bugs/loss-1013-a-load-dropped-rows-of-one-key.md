@@ -22,7 +22,7 @@ and finds the lines for the message. A generator cannot be read twice, but canno
 | option | why not |
 |---|---|
 | refuse for every table | the released guarantee is that the last operation on a key wins, and a log of changes is loaded just so. The key of a table that exists has been declared. It gets the note before the commit, and `--repeats refuse` |
-| count the draft's records after its commit | exact and cheap, but it names no key, and a dry run and shares have no draft |
+| count the draft's records after its commit | exact, but no route reads a draft, it names no key, and a dry run and shares have no draft |
 | have the nodes compare staged pages | it would cover HTTP too, but every overlapping part would be read again from its holders. The log does not even know how many records a page had |
 | each share checks a slice of the hashes | each would still decode all keys, and Python's hash of a text differs between processes |
 

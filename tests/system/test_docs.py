@@ -56,7 +56,7 @@ def python(script, folder):
 def folder(tmp_path):
     (tmp_path / "jobs.py").write_text(JOBS)
     (tmp_path / "january.csv").write_text(CSV)
-    shell("sed 's/^1,/3,/' january.csv | gzip > february.csv.gz", tmp_path)
+    shell("sed 's/^1,/3,/; s/^2,/4,/' january.csv | gzip > february.csv.gz", tmp_path)
     yield tmp_path
     for described in tmp_path.glob("*/cluster.json"):
         LocalCluster(described.parent, 0, {}).destroy()
@@ -89,7 +89,7 @@ def test_the_loading_examples(folder):
     assert "loaded 4 records" in shell(*examples("loading", "sh"), folder)
     opening = "import chunkwise\ndb = chunkwise.connect('D')\ndb.drop_table('txns')\n"
     (example,) = examples("loading", "python")
-    assert python(f"{opening}{example}print(txns.run(len))", folder) == "3\n"
+    assert python(f"{opening}{example}print(txns.run(len))", folder) == "4\n"
 
 
 def test_the_examples_of_tables_and_of_a_second_table(folder):
