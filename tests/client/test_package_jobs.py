@@ -244,14 +244,23 @@ def output_of(venv, text, *arguments):
     return subprocess.check_output(command, env=os.environ | path, text=True)
 
 
-@pytest.mark.parametrize("has_record", [True, False])
-def test_a_package_that_is_edited_on_one_side_is_refused(tmp_path, has_record):
+@pytest.mark.parametrize(
+    "records, in_client, in_cluster",
+    [
+        ((True, True), "fees.py was edited in the client", "fees.py was edited in the cluster"),
+        ((False, False), "fees.py differs", "fees.py differs"),
+        ((True, False), "a module of fees differs", "a module of fees differs"),
+        ((False, True), "fees.py differs", "fees.py differs"),
+    ],
+)
+def test_a_package_that_is_edited_on_one_side_is_refused(tmp_path, records, in_client, in_cluster):
     client, cluster = tmp_path / "client", tmp_path / "cluster"
-    files = [install_fees(venv, b"RATE = 2  ", has_record) for venv in (client, cluster)]
+    files = [
+        install_fees(venv, b"RATE = 2  ", has) for venv, has in zip((client, cluster), records)
+    ]
     lines = output_of(client, EDITED, cluster, *files).splitlines()
     assert (lines[0], lines[3]) == ("2", "3")
-    assert ("fees.py was edited in the client" if has_record else "fees.py differs") in lines[1]
-    assert ("fees.py was edited in the cluster" if has_record else "fees.py differs") in lines[2]
+    assert in_client in lines[1] and in_cluster in lines[2]
 
 
 def test_an_unseeded_draw_in_c_is_refused(txns):
@@ -349,6 +358,33 @@ def test_changed_data_that_only_the_package_names_is_refused(txns, monkeypatch):
     monkeypatch.setitem(np.ma.core.default_filler, "f", 7.0)
     with pytest.raises(chunkwise.Refused, match="numpy.ma.core.default_filler was changed"):
         txns.run(lambda rows: np.ma.array([1.0]).fill_value)
+
+
+USES_NUMPY = """
+import chunkwise, numpy.ma, numpy.polynomial.legendre, sys
+def job(rows):
+    return numpy.polynomial.legendre.legval(1, [1, 1]) + len(numpy.ma.masked.shape)
+with chunkwise.local(nodes=1, workers=1) as db:
+    table = db.create_table("t", {"id": "int"}, "id")
+    for slope in map(int, sys.argv[1:]):
+        numpy.polynomial.legendre.legx[1] = slope
+        try:
+            print(table.run(job))
+        except chunkwise.Refused as refusal:
+            print(refusal)
+"""
+
+
+def test_changed_data_that_a_preloaded_package_computes_is_refused(tmp_path):
+    """The second client goes by what the first has kept on disk."""
+    (script := tmp_path / "script.py").write_text(USES_NUMPY)
+    variables = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    refusal = "numpy.polynomial.legendre.legx was changed in the client"
+    for slopes in "141", "41":
+        said = subprocess.check_output([sys.executable, script, *slopes], env=variables, text=True)
+        outcomes = [line.partition(";")[0] for line in said.splitlines()]
+        assert outcomes == ["2.0" if slope == "1" else refusal for slope in slopes]
+        assert any((tmp_path / "cache/chunkwise/packages").iterdir())
 
 
 FEES = """

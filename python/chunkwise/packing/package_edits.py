@@ -41,6 +41,11 @@ def digest_of_source(text: bytes) -> str | None:
     return base64.urlsafe_b64encode(hashlib.sha256(text).digest()).decode().rstrip("=")
 
 
+def digest_of_package(package: str, digest_at: Callable[[str], str | None]) -> str:
+    digests = sorted((path, digest_at(file)) for path, file in sources_of(package).items())
+    return hashlib.sha256(repr(digests).encode()).hexdigest()
+
+
 def edits_among(recorded: dict[str, str], digest_at: Callable[[str], str | None]) -> dict[str, str]:
     return {
         path: now for path, then in recorded.items() if (now := digest_at(path) or then) != then

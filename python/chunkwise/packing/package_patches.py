@@ -6,8 +6,6 @@ that the job names, and of each that holds the analyst's own code, wherever that
 """
 
 import functools
-import gc
-import operator
 import os
 import sys
 from collections.abc import Iterable, Iterator
@@ -16,7 +14,14 @@ from types import ModuleType
 from typing import Any
 
 from . import package_computed, package_data
-from .package_edits import digest_of_source, edits_among, sources_of, recorded_sources
+from .package_edits import (
+    digest_of_package,
+    digest_of_source,
+    edits_among,
+    recorded_sources,
+    sources_of,
+)
+from .package_leaves import Look
 from .packages import distribution_of, installed, package_of, requirements
 from .support.of_packages import mark_of_member
 from .values import is_standard
@@ -63,6 +68,16 @@ def _unrecorded(reached: set[str], recorded: Iterable[str]) -> dict[str, dict[st
     }
 
 
+def _recorded(reached: set[str], recorded: Iterable[str]) -> dict[str, dict[str, str]]:
+    """For a cluster that lacks their RECORD. Few do, so all of a package's files get one digest."""
+    read = functools.partial(_read, digest_of_source)
+    return {
+        distribution_of(package): {package: digest_of_package(package, read)}
+        for package in sorted(reached)
+        if distribution_of(package) in recorded
+    }
+
+
 def _is_analysts(value: Any) -> bool:
     if type(value).__module__ == "pandas.core.accessor":
         value = getattr(value, "_accessor", value)
@@ -72,26 +87,15 @@ def _is_analysts(value: Any) -> bool:
     )
 
 
-class _Look:
-    """At a module and its classes. It holds while they refer to the same objects."""
-
+class _Look(Look):
     def __init__(self, module: ModuleType) -> None:
-        self.scopes: dict[str, dict[str, Any]] = {"": vars(module)}
-        for name, kind in list(vars(module).items()):
-            if issubclass(type(kind), type) and kind.__module__ == module.__name__:
-                self.scopes[name] = gc.get_referents(vars(kind))[0]
-        self._held = gc.get_referents(*self.scopes.values())
+        super().__init__(module)
         self.foreign = {
             (kind, name)
             for kind, scope in self.scopes.items()
             for name, value in list(scope.items())
             if type(name) is str and _is_analysts(value)
         }
-
-    def holds(self, module: ModuleType) -> bool:
-        held = gc.get_referents(*self.scopes.values())
-        is_same = len(held) == len(self._held) and all(map(operator.is_, held, self._held))
-        return is_same and vars(module) is self.scopes[""]
 
 
 _looks: dict[str, _Look] = {}
@@ -134,4 +138,4 @@ def to_compare(packages: set[str], words: frozenset[str], held: set[str]) -> lis
     edits = _edits(distributions)
     members = [*_members(reached, words, held)]
     members += [(*place, None, False, True) for place in package_computed.changed_data(reached)]
-    return [edits, members, _unrecorded(reached, edits)]
+    return [edits, members, _unrecorded(reached, edits), _recorded(reached, edits)]

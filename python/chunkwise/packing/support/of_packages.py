@@ -114,18 +114,32 @@ def _differs_by_itself(value: Any) -> bool:
     return value is None or is_wire or type(value).__name__ == "instancemethod"
 
 
-def compare_packages(edits: Digests, members: list[Any], unrecorded: Digests) -> str | None:
+def compare_packages(
+    edits: Digests, members: list[Any], unrecorded: Digests, recorded: Digests
+) -> str | None:
     """The first difference, if any. See package_patches.py."""
     packages = sys.modules["_packages"]
     for name, theirs in edits.items():
-        ours = packages.edits_of(name) or {}
-        for path, _ in sorted(ours.items() ^ theirs.items()):
+        if (ours := packages.edits_of(name)) is None and name in recorded:
+            continue
+        for path, _ in sorted((ours or {}).items() ^ theirs.items()):
             side = "client" if path in theirs else "cluster"
             return f"{path} was edited in the {side}; install one version of {name} on both sides"
     for name, theirs in unrecorded.items():
-        for path, digest in theirs.items() if packages.edits_of(name) is None else ():
+        for path, digest in theirs.items():
             if not (packages.digest_of_module(path) or digest).startswith(digest):
                 return f"{path} differs in the cluster; install one version of {name} on both sides"
+
+    def digest_at(file: str) -> Any:
+        return packages.digest_of_source(packages.read_package_file(file))
+
+    for name, theirs in recorded.items():
+        for package, digest in theirs.items() if packages.edits_of(name) is None else ():
+            if packages.digest_of_package(package, digest_at) != digest:
+                return (
+                    f"a module of {package} differs in the cluster; install one version of {name} "
+                    "on both sides"
+                )
     for module, kind, name, mark, is_foreign, is_needed in members:
         owner = importlib.import_module(module) if is_foreign else sys.modules.get(module)
         found = getattr(owner, "__dict__", {})
