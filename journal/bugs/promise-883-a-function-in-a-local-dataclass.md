@@ -7,9 +7,9 @@
 **Cause.** The client's class has no methods, so the attribute itself must come back, and neither could.
 
 **Fix.** A compiled pattern now comes back, anywhere in a result. Its own pickle did not do, as a guard replaces `re._compile` for clients of Python 3.14.
-For a function, a generator or the like it is open. The client runs no code from a result, and to leave the attribute out is wrong-875. A stand-in that refuses each call was not tried.
+A function is now [made again from the client's own code](../one-table-of-types.md). Any other such attribute comes back as a stand-in that refuses each use.
 
-**Tests.** `test_a_pattern_comes_back_that_its_class_would_make_again`. `test_fields_come_back_beside_a_function_that_their_class_would_make_again` is an expected failure.
+**Tests.** `test_a_pattern_comes_back_that_its_class_would_make_again` and `test_fields_come_back_beside_a_function_that_their_class_would_make_again`.
 `test_unusual_values_keep_their_types` had a pattern as its example of what is refused, and now has a `string.Template`.
 
 **Cost.** Not timed.

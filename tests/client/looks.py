@@ -66,6 +66,7 @@ def look(value, depth=3):
         seen["items"] = [look(each, depth - 1) for each in items]
     if isinstance(value, dict):
         seen["missing"] = text(attempt(value.__getitem__, "absent"))
+        value.pop("absent", None)
     if hasattr(value, "tobytes") and not getattr(getattr(value, "dtype", 0), "hasobject", 0):
         seen["bytes"] = value.tobytes()
     return seen

@@ -262,14 +262,19 @@ def test_slices_of_a_mapped_file_go_on_sharing(table, tmp_path, with_whole):
 
 
 class Periods:
+    def __init__(self):
+        self.months = 12
+
     def __getstate__(self):
-        days = np.array([datetime.date(2026, month, 1) for month in range(1, 13)])
+        days = np.array([datetime.date(2026, month + 1, 1) for month in range(self.months)])
         return {"starts": days[:-1], "ends": days[1:]}
 
+    def __setstate__(self, state):
+        self.months = len(state["ends"]) + int(np.shares_memory(*state.values()))
 
-@pytest.mark.known_issue("promise-910")
+
 def test_overlapping_views_that_pickling_makes_are_sent(table):
-    assert table.run(lambda rows, sent: len(sent.ends), sent=Periods()) == 11
+    assert table.run(lambda rows, sent: sent.months, sent=Periods()) == 12
 
 
 def test_a_packing_is_not_disturbed_by_another_thread_s(monkeypatch):
@@ -306,6 +311,38 @@ def test_a_mapped_array_comes_back_with_its_members(table, mapped):
     assert (back.filename, back.mode, back.offset) == (mapped.filename, "r", mapped.offset)
 
 
-@pytest.mark.known_issue("wrong-913")
 def test_a_slice_that_a_job_takes_of_a_mapped_array_is_one_too(table, mapped):
     assert table.run(lambda rows, sent: type(sent[1:]).__name__, sent=mapped) == "memmap"
+
+
+def test_a_slice_of_a_mapped_array_has_that_as_its_base(table, mapped):
+    def job(rows, whole, part):
+        whole.flush()
+        return part.base is whole, whole[1:].base is whole, type(part[1:]), whole.flags.writeable
+
+    def shown(rows, whole, part):
+        return repr(job(rows, whole, part))
+
+    assert table.run(shown, whole=mapped, part=mapped[2:]) == shown([], mapped, mapped[2:])
+
+
+def test_a_mapped_array_that_was_opened_by_a_path_comes_back(table, tmp_path):
+    sent = np.memmap(tmp_path / "x", "u1", "w+", shape=3)
+    back = table.run(lambda rows, sent: sent, sent=sent)
+    assert (back.filename, type(back[1:])) == (sent.filename, np.memmap)
+
+
+def test_two_mappings_of_one_file_are_refused_if_one_can_write(table, mapped):
+    def job(rows, pair):
+        return float(pair[0][1] + pair[1][2])
+
+    assert table.run(job, pair=(mapped, np.load(mapped.filename, mmap_mode="c"))) == 3
+    with pytest.raises(chunkwise.Refused, match="mappings of one file"):
+        table.run(job, pair=(mapped, np.load(mapped.filename, mmap_mode="r+")))
+
+
+def test_a_sent_view_has_its_base_for_a_name_that_the_job_puts_together(table):
+    def job(rows, view):
+        return getattr(view, "esab"[::-1]).size
+
+    assert table.run(job, view=np.zeros(3_000_000)[:9]) == 3_000_000

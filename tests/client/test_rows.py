@@ -7,6 +7,7 @@ from pathlib import Path
 import looks
 import pytest
 from exact_values import needs_runner
+from package_samples import HEAD, OTHERS, SMALL, behaviour, sample
 from test_package_jobs import cluster, txns  # noqa: F401
 
 import chunkwise
@@ -30,6 +31,7 @@ def large_result(rows): return [*range(300), make()]
 # What they tell pickle is not what they hold, and a parameter is checked against the original.
 REFUSED_AS_PARAMETERS = "Cached()", "Remade(1)"
 NOT_YET_IN_PIECES = "tagged(ipaddress", "tagged(string"
+np = pytest.importorskip("numpy")
 pytestmark = needs_runner
 
 
@@ -55,6 +57,49 @@ def test_a_value_acts_the_same_across_every_border(notebook, made):
                 run(job)
         else:
             assert jobs.look(run(job)[-1]) == jobs.look(job([])[-1])
+
+
+@pytest.mark.parametrize("made", [made for made in RETURNED if not made.startswith("local_")])
+def test_a_value_acts_the_same_inside_an_array(notebook, made):
+    jobs = jobs_for(notebook, made)
+    notebook.run("def inside(rows, array): return look(array[0]), array")
+    (array := np.empty(1, object))[0] = jobs.make()
+    there, back = notebook.table.run(jobs.inside, array=array)
+    assert there == jobs.look(back[0]) == jobs.look(jobs.make())
+
+
+def seen_of(rows, value, points):
+    return repr(behaviour(value, points))
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("made", SMALL + OTHERS)
+def test_a_value_of_a_package_acts_the_same_as_a_parameter(txns, made):  # noqa: F811
+    value, points = sample(made)
+    assert txns.run(seen_of, value=value, points=points) == seen_of([], *sample(made))
+
+
+@pytest.mark.parametrize("made", SMALL)
+def test_a_value_of_a_package_acts_the_same_as_a_result(txns, made):  # noqa: F811
+    value, points = sample(made)
+    back = txns.run(chunkwise.Source(f"{HEAD}def job(rows): return [{made}]", "job"))
+    assert seen_of([], *back, points) == seen_of([], value, points)
+
+
+@pytest.mark.parametrize(
+    "made", ["Timestamp(0)", "Timedelta(1)", "Period('2026')", "CategoricalDtype()", "Index([1])"]
+)
+def test_a_value_of_pandas_is_sent_with_an_added_attribute(txns, made):  # noqa: F811
+    value = eval(made, vars(pytest.importorskip("pandas")).copy())
+    value._tag = "EUR"
+    assert txns.run(lambda rows, value: value._tag, value=value) == "EUR"
+
+
+def test_a_returned_time_that_its_zone_skips_is_refused(txns):  # noqa: F811
+    pytest.importorskip("pandas")
+    made = "pd.Timestamp(dt.datetime(2026, 3, 29, 2, 30, tzinfo=BERLIN))"
+    with pytest.raises(chunkwise.Refused, match="Timestamp that would not come back"):
+        txns.run(chunkwise.Source(f"{HEAD}def job(rows): return {made}", "job"))
 
 
 def test_each_row_that_returns_has_a_value(notebook):

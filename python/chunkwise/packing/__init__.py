@@ -120,6 +120,8 @@ def pack_job(
             return _pack(function, sent, has_environment, set(), Totals.AS_WRITTEN)
         except RecursionError:
             raise InvalidInput("a value that the job uses is nested too deeply to send") from None
+        finally:
+            package_values.recipes_of_job.clear()
 
 
 def _pack(

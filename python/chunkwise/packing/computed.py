@@ -4,7 +4,7 @@ Text is given if it stands whole in the job's code, in a global or in a paramete
 """
 
 import ast
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 _PARTS = {"items", "values", "keys", "get"}
 _REARRANGES = {"sorted", "list", "tuple", "reversed", "enumerate", "zip"}
@@ -19,9 +19,9 @@ _TEXT_ARGUMENTS = {
 }
 
 
-def marks_of_computed(trees: list[ast.AST]) -> Iterator[str]:
+def marks_of_computed(trees: list[ast.AST], harmless: Container[ast.AST] = ()) -> Iterator[str]:
     nodes = [node for tree in trees for node in ast.walk(tree)]
-    uses = list(_texts(nodes))
+    uses = list(_texts([node for node in nodes if node not in harmless]))
     computed = _computed_names(nodes) if uses else set()
     return (mark for mark, text in uses if not _is_given(text, computed))
 

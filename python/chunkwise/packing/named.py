@@ -3,6 +3,7 @@ that it holds as a value. Those that are left out are marked, so that none is mi
 
 import ast
 import builtins
+import contextlib
 import re
 import sys
 from collections.abc import Iterable, Iterator
@@ -10,6 +11,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Refused
+from .computed import marks_of_computed
 from .packages import package_of, requirements
 from .packer import Packer
 from .scopes import Variable
@@ -91,17 +93,31 @@ def _records_in(tree: ast.AST, table: str) -> set[str]:
 def could_see_bases(packer: Packer, job: Any) -> bool:
     """Whether it could tell a view from one that has only its own items behind it."""
     words = set(re.findall(r"\w+", str(getattr(job, "text", ""))))
+    of_records: set[ast.AST] = set()  # The calls that ask a record for a column.
     for snippet, scope, _ in packer.sent:
         words |= snippet.words - {"base"}  # Many a variable and column has that name.
-        if "base" in snippet.words:
-            tables = job.__code__.co_varnames[:1] if scope.functions == [job] else ()
-            records = {name for table in tables for name in _records_in(snippet.tree, table)}
-            found = (n for n in nodes_in(snippet.tree) if isinstance(n, ast.Attribute))
-            words |= {n.attr for n in found if getattr(n.value, "id", "") not in {"self", *records}}
+        if snippet.words.isdisjoint(("base", "getattr", "hasattr")):
+            continue
+        tables = job.__code__.co_varnames[:1] if scope.functions == [job] else ()
+        records = {name for table in tables for name in _records_in(snippet.tree, table)}
+        found = (n for n in nodes_in(snippet.tree) if isinstance(n, ast.Attribute))
+        words |= {n.attr for n in found if getattr(n.value, "id", "") not in {"self", *records}}
+        calls = (n for n in nodes_in(snippet.tree) if isinstance(n, ast.Call) and n.args)
+        of_records |= {
+            call
+            for call in calls
+            if getattr(call.func, "id", "") in ("getattr", "hasattr")
+            and getattr(call.args[0], "id", "") in records
+        }
     if "format" in words and not any(map(_FIELD_WITH_ATTRIBUTE.search, _strings(packer))):
         words.remove("format")
     if words & {"__getattribute__", "attrgetter", "eval", "exec", "format", "getattr"}:
         words |= words_in_strings(packer)
+        trees: list[ast.AST] = [snippet.tree for snippet, _, _ in packer.sent]
+        with contextlib.suppress(SyntaxError):  # The cluster reports it.
+            trees.append(ast.parse(getattr(job, "text", "")))
+        if {"<computed name>", "<computed code>"} & {*marks_of_computed(trees, of_records)}:
+            return True
     return not words.isdisjoint(_SHOW_BASES)
 
 

@@ -4,7 +4,9 @@ The pickles follow the job's JSON as its attachment, and only its driver reads t
 shares with the rest of the job is left out of it, and is written as any other value is.
 """
 
+import copy
 import decimal
+import enum
 import functools
 import importlib
 import io
@@ -19,22 +21,26 @@ from ..errors import Refused
 from .packages import imported_package, module_of, package_of
 from .sets import unusual_layout
 from .support.hashes import keeps_hash, pickles_its_hash
-from .support.members import base_in_package, own_members
+from .support.members import base_in_package, own_members, set_state, state_of
 from .support.of_packages import closure, frame_as, seeded_as, set_with_layout
 from .support.package_makers import package_value, with_members
 from .support.package_memory import Detached, PartOfBase, SentArrays, SmallBases, layout_of_array
 from .support.package_parts import plain_array, recipe_both_ways, recipe_of_array, recipe_of_nan
+from .support.package_rows import bare_object, with_fold
 from .support.recipes import (
     extends_built_in,
     fill_as,
     fill_mended,
+    has_own_hooks,
     made_as,
     made_by_library,
     mended_recipe,
     needs_mending,
     needs_recipe,
     own_recipe,
+    whole_recipe,
 )
+from .support.rows import fill_extras, is_plain_class, own_pickle, recipe_of, row_of, with_extras
 
 _ATOMS = {type(None), bool, int, str, bytes, tuple, pickle.PickleBuffer}
 _SMALL_BASE_BYTES = 16 << 20
@@ -42,13 +48,27 @@ _OF_SUPPORT = {
     id(each)
     for each in (closure, frame_as, package_value, seeded_as, set_with_layout, with_members)
     + (fill_as, fill_mended, made_as, made_by_library)
+    + (bare_object, fill_extras, set_state, with_fold)
 }
 _NAMED = ("numpy", "nan"), ("numpy.random.mtrand", "_rand")
 # Among the ids of what is shared, this says that the job could look at any view's base.
 EVERY_BASE = 0
+recipes_of_job: dict[int, Any] = {}  # Of the one that is being packed, by the ids of their objects.
 _lenders: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 # By the ids of their items. The earlier packings of a job keep them alive.
 _parts: weakref.WeakValueDictionary[int, PartOfBase] = weakref.WeakValueDictionary()
+
+
+def same_recipe(make: Callable[[Any], Any], value: Any) -> Any:
+    """A class's own hooks may make new objects at each call. A packing that finds some of them to
+    be shared starts again, and must then meet the same ones."""
+    if id(value) not in recipes_of_job:
+        if not isinstance(recipe := make(value), tuple):
+            return recipe
+        kept = [list(part) if n in (3, 4) and part else part for n, part in enumerate(recipe)]
+        recipes_of_job[id(value)] = value, kept
+    kept = recipes_of_job[id(value)][1]
+    return tuple(iter(v) if n in (3, 4) and v is not None else v for n, v in enumerate(kept))
 
 
 def name_in_numpy(value: Any) -> tuple[str, str] | None:
@@ -123,20 +143,66 @@ def _of_subclass(value: Any) -> Any:
     return frame_as, (type(value), value.flags.allows_duplicate_labels, kept)
 
 
-def _with_new_hash(value: Any) -> Any:
-    return mended_recipe(value) if pickles_its_hash(value) else None
+class _Trial(pickle.Pickler):
+    def __init__(self) -> None:
+        super().__init__(self, protocol=5, buffer_callback=lambda _: False)
+
+    def write(self, _data: Any) -> None:
+        pass
 
 
-def _recipe_maker(kind: type, home: str) -> Callable[[Any], Any] | None:
-    """For a class whose objects pickle's own way could change. It gives None if that will do."""
+def _can_pickle(part: Any) -> bool:
+    try:
+        _Trial().dump(None if type(part) is FunctionType else part)  # It goes as its source.
+    except (pickle.PicklingError, TypeError, AttributeError, ValueError):
+        return False
+    return True
+
+
+def _checked_recipe(value: Any) -> Any:
+    """For a package's class that has no row, and its own way to be pickled. That is tried here, and
+    the public attributes that it loses go beside it."""
+    public = [entry for entry in state_of(value) if not str(entry[0]).startswith("_")]
+    if not public or isinstance(recipe := own_pickle(value), str) or len(recipe) > 5:
+        return NotImplemented
+    state = recipe[2] if len(recipe) > 2 and type(recipe[2]) is dict else {}
+    if not (left_out := [(n, part) for n, part in public if n not in state and _can_pickle(part)]):
+        return NotImplemented
+    try:
+        made = dict(state_of(vars(copy)["_reconstruct"](value, None, *recipe)))
+    except Exception:  # The cluster will say so.
+        return NotImplemented
+    lost = [entry for entry in left_out if entry[0] not in made]
+    return with_extras(own_pickle(value), lost) if lost else NotImplemented
+
+
+def _as_it_is(_value: Any) -> Any:
+    return NotImplemented
+
+
+def _recipe_maker(kind: type, home: str) -> Callable[[Any], Any]:
     top = str(kind.__module__).partition(".")[0]
-    if top == "chunkwise" or top in sys.stdlib_module_names and top != "__main__":
-        return None
-    if package_of(kind.__module__, home) or base_in_package(kind):
-        return _with_new_hash if isinstance(kind.__hash__, FunctionType) else None
-    if needs_recipe(kind) or extends_built_in(kind):
+    is_library = top in sys.stdlib_module_names and top != "__main__"
+    if top == "chunkwise" or issubclass(kind, type | enum.Enum | FunctionType):
+        return _as_it_is
+    if issubclass(kind, BaseException) and needs_recipe(kind):
         return own_recipe
-    return mended_recipe if needs_mending(kind, keeps_hash(kind)) else None
+    usual: Callable[[Any], Any] = _as_it_is
+    if is_library or package_of(kind.__module__, home) or base_in_package(kind):
+        if row_of(kind):
+            usual = _as_it_is if kind.__name__ == "ndarray" else recipe_of
+        elif not is_plain_class(kind) and not base_in_package(kind):
+            usual = _checked_recipe
+        if not is_library and isinstance(kind.__hash__, FunctionType):
+            return lambda value: (mended_recipe if pickles_its_hash(value) else usual)(value)
+        return usual
+    if needs_recipe(kind) or extends_built_in(kind):
+        usual = own_recipe
+    elif needs_mending(kind, keeps_hash(kind)):
+        usual = mended_recipe
+    if not has_own_hooks(kind):
+        return usual
+    return functools.partial(same_recipe, functools.partial(whole_recipe, usual, _can_pickle))
 
 
 class Pickler(pickle.Pickler):
@@ -205,12 +271,14 @@ class Pickler(pickle.Pickler):
                 return closure, (*place, cells, members)
         if not package_of(module_of(part), self._home) and (recipe := _of_subclass(part)):
             return recipe
-        make_recipe = self._recipe_maker(type(part), self._home)
-        if make_recipe and (recipe := make_recipe(part)):
-            self.hashed += [part] * keeps_hash(type(part))
-            return recipe
         numpy = sys.modules.get("numpy")
-        return self._of_numpy(numpy, part) if numpy else NotImplemented
+        if numpy and (recipe := self._of_numpy(numpy, part)) is not NotImplemented:
+            return recipe
+        recipe = self._recipe_maker(type(part), self._home)(part)
+        if recipe is not NotImplemented and keeps_hash(type(part)):
+            is_own = not package_of(module_of(part), self._home) and not row_of(type(part))
+            self.hashed += [part] * (is_own or pickles_its_hash(part))
+        return recipe
 
     def _recipe_of_copy(self, array: Any) -> Any:
         """A large one stays out of the pickle, so that the driver copies it only once."""
@@ -262,11 +330,6 @@ class Pickler(pickle.Pickler):
                     with_members,
                 )
             self._arrays.note_copy(part)
-        is_bits = isinstance(part, getattr(sys.modules.get("numpy.random"), "BitGenerator", ()))
-        if is_bits and part._seed_seq is not None:
-            return seeded_as, (kind, part._seed_seq, part.state)
-        if kind is getattr(sys.modules.get("numpy.random"), "Generator", None):
-            return kind, (part.bit_generator,)
         return NotImplemented
 
 

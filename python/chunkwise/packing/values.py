@@ -39,7 +39,7 @@ from .packages import is_installed, module_of
 from .sets import Layout, is_plain_subclass, layout_of, unusual_layout
 from .support.hashes import forget_hashing, kept_hashes
 from .support.members import FIELD_OPTIONS, base_in_package, dict_of
-from .support.recipes import needs_recipe, own_recipe
+from .support.recipes import has_own_hooks, needs_recipe, own_recipe
 from .support.rows import NoRow, fill_extras, is_plain_class, own_pickle, recipe_of, row_of
 from .survey import is_harmless
 
@@ -230,6 +230,7 @@ class ValueWriter:
         self.pickles: list[bytes] = []  # The attachment's.
         self.hashed_in_pickles: list[Any] = []
         self._needs_recipe: Callable[[Any], bool] = functools.cache(needs_recipe)
+        self._has_own_hooks: Callable[[Any], bool] = functools.cache(has_own_hooks)
         forget_hashing()
         self._attached = 0
         self._arrays = package_values.arrays_to_send(shared)
@@ -491,6 +492,8 @@ class ValueWriter:
         try:
             is_listed = row_of(kind) or is_standard(kind.__module__) and not is_plain_class(kind)
             recipe = recipe_of(value) if is_listed else NotImplemented
+            if recipe is NotImplemented and self._has_own_hooks(kind):
+                recipe = package_values.same_recipe(own_pickle, value)
             recipe = own_pickle(value) if recipe is NotImplemented else recipe
         except (NoRow, TypeError) as error:
             raise Refused(f"a {kind.__qualname__} cannot be sent to the cluster") from error

@@ -11,6 +11,7 @@ import re
 
 from . import (
     checking,
+    crossing,
     describing,
     hashes,
     local_definitions,
@@ -21,6 +22,7 @@ from . import (
     package_makers,
     package_memory,
     package_parts,
+    package_rows,
     originals,
     rebuilding,
     recipes,
@@ -36,11 +38,13 @@ _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
 @functools.cache
 def support_text(has_foreign: bool) -> str:
     parts = [members, rows, hashes, tracebacks, recipes, describing, rebuilding, messages, modules]
-    parts += [originals, local_definitions, returning, checking] + [stand_ins] * has_foreign
+    parts += [originals, local_definitions, crossing, returning, checking] + [
+        stand_ins
+    ] * has_foreign
     return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))
 
 
 @functools.cache
 def text_for_packages() -> str:
-    parts = of_packages, package_memory, package_makers, package_parts
+    parts = of_packages, package_memory, package_makers, package_parts, package_rows
     return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))

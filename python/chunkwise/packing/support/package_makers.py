@@ -14,7 +14,7 @@ from typing import Any
 
 from .members import set_state
 from .of_packages import closure
-from .package_memory import can_view, copy_with_layout
+from .package_memory import can_view, copy_with_layout, root_of_array
 
 _MAKERS: dict[str, tuple[str, Callable[..., Any]]] = {}
 _GRAPHS = "Graph", "DiGraph", "MultiGraph", "MultiDiGraph"
@@ -31,6 +31,13 @@ LOSSES_IN_C = "sklearn._loss._loss", "sklearn.linear_model._sgd_fast"
 
 class NotMade(Exception):
     """Its message names the value."""
+
+
+class _Mapping(bytearray):
+    """In place of a file's. NumPy slices a `memmap` that has none into plain arrays."""
+
+    def flush(self) -> None:
+        pass
 
 
 def package_value(name: str, *parts: Any) -> Any:
@@ -144,9 +151,33 @@ def _made_view(
 
 
 @_maker("numpy")
-def _made_array_as(numpy: Any, name: str, array: Any, members: dict[str, Any]) -> Any:
+def _made_array_as(
+    numpy: Any, name: str, array: Any, members: dict[str, Any], is_mapping: bool
+) -> Any:
+    """A whole mapping gets memory of its own, which its views find through their base."""
     kind = _class_in(numpy.ma if name == "MaskedArray" else numpy, name, numpy.ndarray)
-    return with_members(numpy.ndarray.view(array, type=kind), members)
+    if is_mapping and array.nbytes and array.flags.forc and not array.dtype.hasobject:
+        mapping: Any = _Mapping(array.nbytes)
+        made = numpy.ndarray.__new__(kind, array.shape, array.dtype, mapping, 0, array.strides)
+        numpy.copyto(made, array)
+        made.setflags(write=array.flags.writeable)
+    else:
+        made = numpy.ndarray.view(array, type=kind)
+        mapping = getattr(root_of_array(made), "base", None)
+    return with_members(made, _with_mapping(members, mapping))
+
+
+def _with_mapping(members: dict[str, Any], mapping: Any) -> dict[str, Any]:
+    if members.get("_mmap") is None:
+        return members
+    mapping = mapping if type(mapping) is _Mapping else _Mapping()
+    copies = members.keys() & {"_optinfo", "_basedict"}
+    return members | {n: _with_mapping(members[n], mapping) for n in copies} | {"_mmap": mapping}
+
+
+@_maker("numpy.dtypes")
+def _made_text_dtype(dtypes: Any, options: dict[str, Any]) -> Any:
+    return dtypes.StringDType(**options)
 
 
 @_maker("numpy")

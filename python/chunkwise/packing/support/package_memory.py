@@ -3,6 +3,7 @@ keeps its layout, on which the bits of its sums and products depend."""
 
 import heapq
 import math
+import os
 import sys
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -239,6 +240,7 @@ class SentArrays:
         self.parts: dict[int, PartOfBase] = {}  # By the ids of their roots.
         self._base_for = base_for
         self._copied: dict[int, Any] = {}
+        self._mappings: dict[int, Any] = {}  # The arrays that own one of a file, by their ids.
         self._buffers: dict[int, bool] = {}  # Whether each could be rebuilt over an array.
 
     def _root_for(self, array: Any) -> Any:
@@ -261,6 +263,20 @@ class SentArrays:
     def note_copy(self, array: Any) -> None:
         if array.nbytes:
             self._copied[id(array)] = array
+
+    def note_mapping(self, array: Any) -> None:
+        root = root_of_array(array)
+        if getattr(root, "_mmap", None) is not None and getattr(root, "filename", None):
+            self._mappings[id(root)] = root
+
+    def _refuse_shared_files(self) -> None:
+        """A write through one mapping shows in another of that file, whatever their addresses."""
+        for written in (each for each in self._mappings.values() if each.mode in ("r+", "w+")):
+            start, name = written.offset, os.fspath(written.filename)
+            for other in self._mappings.values():
+                meets = start - other.nbytes < other.offset < start + written.nbytes
+                if other is not written and os.fspath(other.filename) == name and meets:
+                    raise Detached("pair of mappings of one file")
 
     def note_buffer(self, buffer: Any, can_borrow: bool = False) -> Any:
         """For what is no array. Gives the array of bytes to rebuild it over, or None to copy it."""
@@ -293,6 +309,7 @@ class SentArrays:
 
     def missing_bases(self) -> dict[int, Any]:
         """For the copies that overlap: what they should be views of, by the id of their root."""
+        self._refuse_shared_files()
         groups: dict[int, tuple[Any, dict[int, Any]]] = {}
         for pair in self._overlaps():
             root, other = sorted(map(self._root_for, pair), key=self._rank_as_lender, reverse=True)

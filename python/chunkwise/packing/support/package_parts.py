@@ -23,6 +23,7 @@ from .package_memory import (
     layout_of_array,
     root_of_array,
 )
+from .rows import extras_of
 
 _BYTES_OF_BASES = 16 << 20
 # These are all of a value's bytes or parts, and making the last two would change the originals.
@@ -57,11 +58,13 @@ def recipe_of_nan(nan: float) -> Recipe:
 
 
 def _without_mapping(members: dict[str, Any]) -> dict[str, Any]:
-    """A file's mapping stays behind. A masked array has its data's members three times."""
+    """A file's mapping stays behind, and True says that there was one. A masked array has its
+    data's members three times."""
     if "_mmap" not in members:
         return dict(members)
     copies = members.keys() & {"_optinfo", "_basedict"}
-    return members | {name: _without_mapping(members[name]) for name in copies} | {"_mmap": None}
+    mapping = {"_mmap": members["_mmap"] is not None or None}
+    return members | {name: _without_mapping(members[name]) for name in copies} | mapping
 
 
 def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
@@ -75,6 +78,8 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
         return value.parts
     if numpy is None:
         return None
+    if isinstance(value, numpy.ndarray):
+        arrays.note_mapping(value)
     if kind is numpy.ndarray:
         return arrays.as_view(value)
     if kind in (numpy.matrix, numpy.memmap, numpy.recarray, numpy.ma.MaskedArray):
@@ -85,6 +90,7 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
             kind.__name__,
             plain_array(value, arrays).view(inner),
             members,
+            kind is numpy.memmap and members["_mmap"] and value.base is value._mmap,
         )
     if isinstance(value, numpy.void) and value.dtype.names:  # It is a view of its array.
         return "row", numpy.asarray(value)
@@ -104,7 +110,9 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
 
 def _added_members(value: Any) -> dict[str, Any]:
     members = own_members(value).items()
-    return {name: v for name, v in members if name[0] != "_" and not hasattr(type(value), name)}
+    public = {name: v for name, v in members if name[0] != "_" and not hasattr(type(value), name)}
+    is_index = isinstance(value, getattr(sys.modules.get("pandas"), "Index", ()))
+    return public | dict(extras_of(value) if is_index else ())
 
 
 def plain_array(array: Any, arrays: SentArrays) -> Any:
@@ -285,7 +293,9 @@ def _all_about(value: Any) -> Any:
         return sorted(_members_of_graph(value).items())
     reduced = value.__reduce_ex__(2)
     parts = [list(each) if isinstance(each, Iterator) else each for each in reduced]
-    return _without_notes((*parts, _added_members(value)))
+    # An instant does not tell a time that its zone skips.
+    shown = (value.day, value.hour, value.minute) if kind.__name__ == "Timestamp" else ()
+    return *shown, _without_notes((*parts, _added_members(value)))
 
 
 def _without_notes(state: Any) -> Any:
@@ -314,6 +324,10 @@ def _of_numpy(numpy: Any, value: Any) -> Any:
         return "number_class", value.__name__
     if type(value) is numpy.poly1d:
         return "polynomial", value.coeffs, value.variable
+    if type(value).__name__ == "StringDType":
+        return "text_dtype", {
+            n: getattr(value, n) for n in ("coerce", "na_object") if hasattr(value, n)
+        }
     if isinstance(value, numpy.dtype):
         return (
             "dtype",

@@ -16,11 +16,12 @@ import functools
 import sys
 import types
 import weakref
+from collections.abc import Callable
 from typing import Any
 
-from .hashes import keeps_hash, kept_hashes, renew_hashes
-from .members import dict_of, is_generated, is_wrapper, own_members, set_state, slots_of
-from .rows import IMMUTABLE_TYPE, give_state
+from .hashes import keeps_hash, kept_hashes, renew_hashes, state_without_hashes
+from .members import dict_of, is_generated, is_wrapper, own_members, set_state, slots_of, state_of
+from .rows import IMMUTABLE_TYPE, give_state, own_hooks, own_pickle, row_of
 from .tracebacks import frames_of, traceback_with
 
 _VALUES = int, float, complex, str, bytes, tuple
@@ -260,6 +261,59 @@ def mended_recipe(value: Any) -> Any:
                 (name, part) for name, part in own if known.get(name, kind) is not part
             ]
     return maker, arguments, parts, items, pairs, fill_mended
+
+
+def has_own_hooks(kind: type) -> bool:
+    """Whether it tells pickle what its objects hold, other than through a class of the library."""
+    own = [b for b in kind.__mro__ if row_of(b) is None and not _is_built_by_library(b)]
+    names = {name for base in own for name in vars(base)}
+    return not names.isdisjoint(own_hooks(kind)) or kind in copyreg.dispatch_table
+
+
+def has_own_new(kind: type) -> bool:
+    return isinstance(kind.__new__, types.FunctionType) and not is_generated(kind.__new__)
+
+
+def _stands_for_itself(value: Any) -> bool:
+    """Whether its own recipe finds this very object again, as in a registry."""
+    kind = type(value)
+    if own_hooks(kind) <= {"__getstate__", "__setstate__"} and kind not in copyreg.dispatch_table:
+        return False
+    try:
+        if isinstance(recipe := own_pickle(value), str):
+            return True
+        maker, arguments, *_ = recipe
+        only_builds = maker is kind or getattr(maker, "__name__", "").startswith("__newobj")
+        if only_builds and not has_own_new(kind) and "__call__" not in _own_names(type(kind)):
+            return False
+        return maker(*arguments) is value
+    except MemoryError:
+        raise
+    except Exception:
+        return False
+
+
+def whole_recipe(usual: Callable[[Any], Any], crosses: Callable[[Any], bool], value: Any) -> Any:
+    """For an object whose class `has_own_hooks`. What they give may not be all, so the `usual`
+    recipe, which asks them, serves only where the attributes as they are will not do."""
+    kind, state = type(value), state_of(value)
+    if _stands_for_itself(value):
+        return own_pickle(value)
+    lost = [name for name, part in state if not crosses(part)]
+    if not lost and is_open(kind) and not keeps_hash(kind):
+        return own_recipe(value, asks_hooks=False)
+    recipe = usual(value)
+    recipe = own_pickle(value) if recipe is NotImplemented else recipe
+    maker, arguments, given, items, pairs, fill = (*recipe, None, None, None, None)[:6]
+    if fill is None:
+        given, fill = {"given": [] if given is None else [given]}, fill_mended
+    elif fill not in (fill_as, fill_mended):
+        return recipe
+    plain = dict(state_without_hashes(value) if keeps_hash(kind) else state)
+    given["restored"] = [(n, part) for n, part in state if n not in lost and plain[n] is part]
+    if not hasattr(kind, "__getattr__"):  # That or a property may make them again.
+        given["absent"] = [name for name in lost if not hasattr(kind, name)]
+    return maker, arguments, given, items, pairs, fill
 
 
 def made_by_library(kind: Any, arguments: tuple[Any, ...], is_called: bool) -> Any:

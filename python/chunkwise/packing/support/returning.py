@@ -15,7 +15,8 @@ from collections.abc import Callable, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from .hashes import LostHashes, keeps_hash, state_without_hashes
+from .crossing import PLAIN_CONTAINERS, ROOM, SCALARS, Crossing
+from .hashes import LostHashes, keeps_hash
 from .local_definitions import (
     fill_cell,
     fill_function,
@@ -38,29 +39,26 @@ from .recipes import (
     LINKS,
     built_in_base,
     fill_as,
-    fill_mended,
+    has_own_hooks,
+    has_own_new,
     is_open,
     mended_recipe,
     needs_mending,
     needs_recipe,
     own_recipe,
+    whole_recipe,
 )
 from .rows import (
     NoRow,
     is_plain_class,
     is_returnable,
-    own_hooks,
     own_pickle,
     recipe_of,
     row_of,
 )
 
 KEEPS_A_HASH = "keeps a hash that is another in the cluster; work it out in __hash__"
-_SCALARS = frozenset([type(None), bool, bytes, float, int, str])
-_CONTAINERS = frozenset([dict, frozenset, list, set, tuple])
-_ROOM = 16 << 20  # For each such part, in bytes.
 _ROOM_OF_VIEWS = 1 << 20
-_OBJECT_BYTES = 64
 Way = Callable[[Any], Any]
 
 
@@ -98,12 +96,6 @@ def _is_standard_error(kind: type) -> bool:
     return issubclass(kind, BaseException) and is_standard and not is_of_the_job(kind)
 
 
-def _has_own_hooks(kind: type) -> bool:
-    own = [base for base in kind.__mro__ if row_of(base) is None and not _is_standard_error(base)]
-    names = {name for base in own for name in vars(base)}
-    return not names.isdisjoint(own_hooks(kind)) or kind in copyreg.dispatch_table
-
-
 def _carries(part: Any, number: int, depth: int = 7) -> bool:
     """A class's own recipe may leave its hash out."""
     if type(part) not in (tuple, list, dict) or depth == 0:
@@ -122,7 +114,7 @@ class Returner:
         self._sent = sent or SentJob([], [], LostHashes([]), False, bool)
         self._defined = dict(zip(map(id, self._sent.definitions), self._sent.names))
         self._ways: dict[type, Way] = {}
-        self._verdicts: dict[int, tuple[Any, bool]] = {}
+        self._crosses = Crossing(self._parts_of)
         self._places: dict[int, Any] = {}
         self._reading: Any = _remembering(only_reads)
 
@@ -134,13 +126,13 @@ class Returner:
         return way(value)
 
     def forget(self) -> None:
-        self._verdicts.clear()
+        self._crosses.forget()
 
     def is_bare(self, kind: type) -> bool:
         """Whether the client may make its objects by `__new__`, and put in their `__dict__`."""
         if not is_plain_class(kind) or needs_recipe(kind) or self._computed_fields(kind):
             return False
-        if self._is_local(kind) and (keeps_hash(kind) or _has_own_new(kind)):
+        if self._is_local(kind) and (keeps_hash(kind) or has_own_new(kind)):
             return False
         has_slots = hasattr(kind, "__slots__") and not issubclass(kind, tuple)
         return not has_slots and not self._sent.lost_hashes.may_be_in(kind)
@@ -182,8 +174,8 @@ class Returner:
             way = own_recipe
         elif needs_mending(kind, self._sent.lost_hashes.may_be_in(kind)):
             way = mended_recipe
-        if _has_own_hooks(kind):
-            way = functools.partial(self._despite_hooks, way)
+        if has_own_hooks(kind):
+            way = functools.partial(whole_recipe, way, lambda part: self._crosses(part, math.inf))
         return way if way is _as_it_is else lambda value: self._checked(value, way(value))
 
     def _refuse(self, value: Any) -> Any:
@@ -201,7 +193,7 @@ class Returner:
             return False
         return (is_made or is_of_the_job(kind)) and self._of_driver(kind) is None
 
-    def _keep(self, part: Any, what: str, room: float = _ROOM) -> Any:
+    def _keep(self, part: Any, what: str, room: float = ROOM) -> Any:
         if self._crosses(part, room):
             return part
         if issubclass(type(part), BaseException):
@@ -209,42 +201,8 @@ class Returner:
         is_function = callable(part) or type(part) is classmethod
         return LeftBehind(what, "function" if is_function else "value")
 
-    def _crosses(self, value: Any, room: float = _ROOM) -> bool:
-        if type(value) in _SCALARS:
-            return True
-        if id(value) not in self._verdicts:
-            self._verdicts[id(value)] = value, True  # It may hold itself.
-            try:
-                self._verdicts[id(value)] = value, self._fits(value, room)
-            except MemoryError:
-                raise
-            except Exception:
-                self._verdicts[id(value)] = value, False
-        return self._verdicts[id(value)][1]
-
-    def _fits(self, value: Any, room: float) -> bool:
-        met, waiting = {id(value): (value, True)}, [value]
-        while waiting:
-            kind = type(part := waiting.pop())
-            is_held = kind.__module__ == "chunkwise" and kind.__name__ != "Record"
-            size = part.nbytes if kind.__name__ == "ndarray" else 0
-            room -= size + _OBJECT_BYTES * (len(part) if kind in _CONTAINERS else 1)
-            if room < 0 or is_held and room != math.inf:
-                return False
-            for each in self._parts_of(part):
-                if type(each) in _SCALARS:
-                    room -= len(each) if type(each) in (bytes, str) else 0
-                elif id(each) in self._verdicts:
-                    if not self._verdicts[id(each)][1]:
-                        return False
-                elif id(each) not in met:
-                    met[id(each)] = each, True
-                    waiting.append(each)
-        self._verdicts.update(met)
-        return True
-
     def _parts_of(self, value: Any) -> Any:
-        if type(value) in _CONTAINERS:
+        if type(value) in PLAIN_CONTAINERS:
             return [*value, *value.values()] if type(value) is dict else value
         recipe = self.recipe(value)
         if recipe is NotImplemented and (isinstance(value, type) or _is_routine(value)):
@@ -281,33 +239,11 @@ class Returner:
                 fields[name] = self._keep(fields[name], f"the {name} of a {type(value).__name__}")
         return recipe
 
-    def _despite_hooks(self, way: Way, value: Any) -> Any:
-        """What a class tells pickle may not be all, so its hooks serve only where its attributes
-        as they are will not do."""
-        kind, state = type(value), state_of(value)
-        if _stands_for_itself(value):
-            return own_pickle(value)
-        lost = [name for name, part in state if not self._crosses(part, math.inf)]
-        if not lost and is_open(kind) and not keeps_hash(kind):
-            return own_recipe(value, asks_hooks=False)
-        recipe = way(value)
-        recipe = own_pickle(value) if recipe is NotImplemented else recipe
-        maker, arguments, given, items, pairs, fill = (*recipe, None, None, None, None)[:6]
-        if fill is None:
-            given, fill = {"given": [] if given is None else [given]}, fill_mended
-        elif fill not in (fill_as, fill_mended):
-            return recipe
-        plain = dict(state_without_hashes(value) if keeps_hash(kind) else state)
-        given["restored"] = [(n, part) for n, part in state if n not in lost and plain[n] is part]
-        if not hasattr(kind, "__getattr__"):  # That or a property may make them again.
-            given["absent"] = [name for name in lost if not hasattr(kind, name)]
-        return maker, arguments, given, items, pairs, fill
-
     def _of_local_object(self, value: Any) -> Any:
         """The client's class may lack the methods that its hooks would need."""
         kind = type(value)
         maker, (_, arguments, _), parts, *rest = own_recipe(value, asks_hooks=False)
-        if _has_own_hooks(kind):
+        if has_own_hooks(kind):
             keep = functools.partial(self._keep, what=f"a part of a {kind.__name__}", room=math.inf)
             parts["slots"] = [(name, keep(part)) for name, part in state_of(value)]
             parts.pop("attributes", None)
@@ -432,7 +368,7 @@ class Returner:
         """Whether they are alike, and share nothing that a copy would not."""
         if (kind := type(one)) is not type(other):
             return False
-        if kind in _SCALARS:
+        if kind in SCALARS:
             return bool(one == other or one != one and other != other)
         if isinstance(one, type | enum.Enum) or _is_routine(one):
             return bool(getattr(one, "__code__", one) is getattr(other, "__code__", other))
@@ -473,27 +409,3 @@ def _is_routine(value: Any) -> bool:
 
 def _can_name(kind: type) -> bool:
     return is_returnable(kind.__module__, kind.__name__) or _is_standard_error(kind)
-
-
-def _has_own_new(kind: type) -> bool:
-    makers = (base for base in kind.__mro__ if "__new__" in vars(base))
-    return is_of_the_job(maker := next(makers)) and "_make" not in vars(maker)
-
-
-def _stands_for_itself(value: Any) -> bool:
-    """Whether its own recipe finds this very object again, as in a registry."""
-    kind = type(value)
-    if own_hooks(kind) <= {"__getstate__", "__setstate__"} and kind not in copyreg.dispatch_table:
-        return False
-    try:
-        if isinstance(recipe := own_pickle(value), str):
-            return True
-        maker, arguments, *_ = recipe
-        only_builds = maker is kind or maker.__name__.startswith("__newobj")
-        if only_builds and not _has_own_new(kind) and not is_of_the_job(type(kind)):
-            return False
-        return maker(*arguments) is value
-    except MemoryError:
-        raise
-    except Exception:
-        return False

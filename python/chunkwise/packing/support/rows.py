@@ -6,6 +6,7 @@ A class that is written in Python needs no row, as its objects are their attribu
 has one (recipes.py). The build puts this file in the cluster too.
 """
 
+import ast
 import collections
 import contextlib
 import copyreg
@@ -273,6 +274,8 @@ add_rows(
 )
 # Its own recipe may leave out the scope.
 add_rows("ipaddress", "IPv6Address", _take_text, _OF_ADDRESSES, returns=True)
+for _home in "pathlib", "pathlib._local":  # Their slots only remember what their text gives.
+    add_rows(_home, "PosixPath PurePosixPath PureWindowsPath", named=EVERY, returns=True)
 add_rows("re", "Pattern", _take_pattern, returns=True)
 add_rows("statistics", "LinearRegression NormalDist", named=EVERY, returns=True)
 add_rows("time", "struct_time", returns=True)
@@ -294,6 +297,7 @@ add_rows(
 )
 add_rows("_collections", "_deque_iterator _deque_reverse_iterator _tuplegetter")
 add_rows("array", "arrayiterator")
+add_family(lambda kind: kind.__module__ == "ast" and issubclass(kind, ast.AST), named=EVERY)
 add_rows("collections", "_deque_iterator _deque_reverse_iterator _tuplegetter")
 add_rows("collections.abc", "_CallableGenericAlias", named=EVERY)
 add_rows("decimal", "Context")
@@ -310,7 +314,6 @@ add_rows(
 add_rows("logging", "Logger RootLogger", named=EVERY)  # They are found by their names.
 add_rows("operator", "attrgetter itemgetter methodcaller")
 add_rows("os", "stat_result terminal_size")
-add_rows("pathlib", "PosixPath PurePath PurePosixPath PureWindowsPath", named=EVERY)
 add_rows("random", "Random", named="gauss_next")
 add_rows("string", "Template", named=EVERY)
 add_rows("struct", "Struct", lambda packer: (type(packer), (packer.format,)))
