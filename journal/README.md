@@ -196,6 +196,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 - [Looking for wrong answers that the generator cannot make](exactness-review.md)
 - [Identity across copies](identity.md)
+- [One table of types at every border](one-table-of-types.md)
 - [Views and aliases](views-and-aliases.md)
 - [The order of sent sets](order-of-sent-sets.md)
 - [Comparing with a fresh library](a-fresh-library.md)

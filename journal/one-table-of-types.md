@@ -45,6 +45,7 @@ Parts that nobody asked for must not make a result large: a method's variables, 
 - A function's first line seemed enough to name it. The driver gives lambdas that share a line false ones, and compiles a comprehension twice. They are now numbered by where their text ends.
 - `is_generated` seemed the right test for hooks that lose nothing. It also passes the `__reduce_ex__` of `Enum` and of `Counter`, as it goes by their module. A differential test of enums caught that.
 - A stand-in that raises as it is looked up seemed right for every member. Python clears such an error for `__repr__` and the comparisons, and uses the default. So a method's stand-in raises only when it is called.
+- A reference count of 2 seemed to show that nothing else holds an object's `__dict__`. In the driver a guard around `sys.getrefcount` adds its own, so every object took the slow way, and a chain of 200 was too deep. The count is now measured on a probe.
 - A plain `object()` has a row, so it skipped the question whether it is the client's own, and came back as a copy.
 
 ## What it replaced
@@ -67,9 +68,11 @@ Seconds for a whole job on one node with two workers, the best and the worst of 
 | 200,000 objects of a local dataclass, each with a set | 5.0-5.4 | 1.6-2.5 |
 | 20,000 inner `defaultdict`s, each with a lambda | 0.55-0.74 | 0.51-1.12 |
 | a view of 500,000 values | 0.22-0.25 | 0.21-0.23 |
+| 300,000 different NaNs, by CPython's pickler | 0.05-0.09 | 0.9-1.7 |
 | 50,000 caught errors | 0.27-0.33 | 1.2-2.3 |
 
 The reducer is now Python and was C++, yet it is no slower: it decides once for each type what the old one asked of every object. Errors cost more, as they now bring their fields and frames.
+So do NaNs that neither fast writer takes: each is named, so that one which is met twice stays one key. A recipe for each took 1.9 s, and its bits as a persistent id half of that.
 
 ## Test
 

@@ -174,7 +174,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-881: A NumPy `longlong` became an `int64`](wrong-881-a-longlong-became-an-int64.md)
 - [wrong-874: Slices of a mapped file no longer shared their memory](wrong-874-slices-of-a-mapped-file.md)
 - [wrong-891: A field that `__getattr__` gives was missing in a large result](wrong-891-a-field-from-getattr-was-missing.md)
-- [wrong-913: A memmap in a job is no longer mapped (open)](wrong-913-what-a-mapped-file-loses.md)
+- [wrong-1000: A returned local function became a constant](wrong-1000-a-local-function-became-a-constant.md)
+- [wrong-1004: Parameters and results lost what pickle leaves out](wrong-1004-values-lost-what-pickle-leaves-out.md)
+- [wrong-1006: Returned records did not act as scanned ones](wrong-1006-returned-records-were-namespaces.md)
+- [wrong-913: A memmap in a job is no longer mapped](wrong-913-what-a-mapped-file-loses.md)
 
 ## Input was read on a guess
 
@@ -783,5 +786,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-743: No backup could be made on an S3 server that refuses conditional puts](promise-743-no-backup-where-conditions-are-refused.md)
 - [promise-798: The command line cannot print a frame](promise-798-run-cannot-print-a-frame.md)
 - [promise-883: A local dataclass is refused for an attribute that its class would make again](promise-883-a-function-in-a-local-dataclass.md)
-- [promise-910: Overlapping views that `__getstate__` makes are refused (open)](promise-910-views-that-pickling-makes.md)
+- [promise-910: Overlapping views that `__getstate__` makes are refused](promise-910-views-that-pickling-makes.md)
 - [promise-911: Two threads that sent overlapping views could get a `RuntimeError`](promise-911-two-threads-packing-views.md)

@@ -12,9 +12,11 @@ import enum
 import http.client
 import importlib
 import io
+import math
 import operator
 import pickle
 import re
+import struct
 import sys
 from collections.abc import Callable, Mapping
 from types import FunctionType
@@ -35,6 +37,7 @@ from .packing.sets import arrange
 from .packing.support.members import is_generated, set_state, state_of
 from .packing.support.originals import ORIGINALS
 from .packing.support.recipes import fill_as, fill_mended, made_as, made_by_library
+from .packing.support.returning import fill_order
 from .packing.support.rows import fill_extras, is_returnable, returnable_modules, row_of
 from .packing.support.tracebacks import traceback_with
 from .records import Record, unpack_lazily
@@ -95,6 +98,7 @@ _STAND_INS = {
     **{("copyreg", n): vars(copyreg)[n] for n in ("_reconstructor", "__newobj__", "__newobj_ex__")},
     ("collections", "namedtuple"): named_tuple,
     ("functools", "partial"): factory,
+    ("_chunkwise", "fill_order"): fill_order,
     ("_chunkwise", "left_behind"): left_behind,
     ("_chunkwise", "view_alone"): view_alone,
     ("copy", "deepcopy"): copy.deepcopy,
@@ -128,6 +132,7 @@ class _Finder(LocalDefinitions):
     """See packing/support/originals.py."""
 
     unchanged: dict[int, bool]
+    nans: dict[int, tuple[float, bytes]]  # By the ids of their bits.
 
     def _sent(self, name: str, has_copy: bool) -> Any:
         """None unless it is here, and as it was sent."""
@@ -182,7 +187,12 @@ class _Finder(LocalDefinitions):
         _mark_absent(value, parts)
 
     def persistent_load(self, given: Any) -> Any:
-        """Gets the name, and perhaps a copy, of a part of an original, or else a finished set."""
+        """Gets the name, and perhaps a copy, of a part of an original, or the bits of a NaN, or
+        else a finished set."""
+        if type(given) is bytes:
+            if id(given) not in self.nans:
+                self.nans[id(given)] = struct.unpack("d", given)[0] if given else math.nan, given
+            return self.nans[id(given)][0]
         if not isinstance(given, tuple):
             return given
         name, *copies = given
@@ -301,6 +311,7 @@ def load_value(pickled: IO[bytes], definitions: Definitions) -> Any:
     needs_care |= WITH_PACKAGES.keys() <= definitions.keys()
     unpickler: Any = (_SlowUnpickler if needs_care else _Unpickler)(pickled)
     unpickler.definitions, unpickler.made, unpickler.unchanged = definitions, {}, {}
+    unpickler.nans = {}
     try:
         return unpickler.load()
     except (Error, OSError, http.client.HTTPException, MemoryError):

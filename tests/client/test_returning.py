@@ -349,6 +349,92 @@ def test_returned_records_act_as_scanned_ones(txns, job):
     assert ours == theirs and shown(ours) == shown(theirs)
 
 
+@pytest.mark.parametrize("others", [0, 300])
+def test_a_nan_that_is_returned_twice_is_one_object(txns, others):
+    nan, found, *_ = txns.run(lambda rows: [nan := float("nan"), {nan: 1}, *range(others)])
+    assert found[nan] == 1
+
+
+def test_objects_go_on_sharing_their_dict(txns):
+    def job(rows):
+        one, other = Box(1), Box(2)
+        other.__dict__ = vars(one)
+        return one, other
+
+    one, other = txns.run(job)
+    assert vars(one) is vars(other) and other.held == 1
+
+
+def test_an_ordered_dict_keeps_both_its_orders(txns):
+    def job(rows):
+        (made := collections.OrderedDict(a=1, b=2)).move_to_end("a")
+        return made
+
+    assert [*(back := txns.run(job)), *dict.keys(back)] == [*"baab"]
+
+
+def test_a_zone_that_was_sent_comes_back_as_itself(txns, monkeypatch):
+    monkeypatch.setattr("chunkwise.packing.versions.IS_NEWER", False)
+    sent = NOON.replace(tzinfo=zoneinfo.ZoneInfo.no_cache("Europe/Paris"))
+    assert txns.run(lambda rows, sent: sent.replace(month=6), sent=sent).tzinfo is sent.tzinfo
+
+
+def test_the_keys_of_a_large_dict_come_back_without_it(txns):
+    keys = txns.run(lambda rows: {n: [n] for n in range(50_000)}.keys())
+    assert keys == set(range(50_000))
+    with pytest.raises(chunkwise.Refused, match="dict behind a view"):
+        keys.mapping[0]
+
+
+def test_a_function_is_refused_if_the_job_has_changed_a_global_that_it_reads(txns):
+    def job(rows):
+        TOTALS["limit"] = len(rows)
+        return lambda n: n > TOTALS["limit"]
+
+    with pytest.raises(chunkwise.InvalidInput, match="<lambda>, which the client could not run"):
+        txns.run(job)
+
+
+def test_a_method_that_needs_the_table_leaves_the_fields_readable(txns):
+    def job(rows):
+        @dataclasses.dataclass
+        class Share:
+            count: int
+
+            @property
+            def part(self):
+                return self.count / len(rows)
+
+        return Share(5)
+
+    assert (share := txns.run(job)).count == 5
+    with pytest.raises(chunkwise.Refused, match="Share.part stayed in the cluster"):
+        share.part
+
+
+class Guarded:
+    def __init__(self):
+        self.items, self.cache = (n for n in ()), {1: 2}
+
+    def __getstate__(self):
+        return {}
+
+
+def test_what_an_object_hides_from_pickle_comes_back_or_refuses_its_use(txns):
+    assert (back := txns.run(lambda rows: Guarded())).cache == {1: 2}
+    with pytest.raises(chunkwise.Refused, match="Guarded.items stayed in the cluster"):
+        next(back.items)
+
+
+def test_a_raised_error_has_its_cause(txns):
+    def job(rows):
+        raise ValueError("row") from KeyError(3)
+
+    with pytest.raises(ValueError) as caught:
+        txns.run(job)
+    assert repr(caught.value.__cause__) == "KeyError(3)"
+
+
 def test_a_second_tables_records_come_back_with_all_its_columns(txns, cluster):
     def job(rows, accounts):
         return list(accounts)

@@ -30,7 +30,6 @@ def large_result(rows): return [*range(300), make()]
 """
 # What they tell pickle is not what they hold, and a parameter is checked against the original.
 REFUSED_AS_PARAMETERS = "Cached()", "Remade(1)"
-NOT_YET_IN_PIECES = "tagged(ipaddress", "tagged(string"
 np = pytest.importorskip("numpy")
 pytestmark = needs_runner
 
@@ -49,7 +48,7 @@ def test_a_value_acts_the_same_across_every_border(notebook, made):
             run(jobs.parameter, value=jobs.make())
     else:
         assert run(jobs.parameter, value=jobs.make()) == jobs.look(jobs.make())
-    for job in [jobs.to_pieces, jobs.from_pieces][: 2 - made.startswith(NOT_YET_IN_PIECES)]:
+    for job in jobs.to_pieces, jobs.from_pieces:
         assert run(job) == job(notebook.rows)
     for job in jobs.result, jobs.large_result:
         if made in SENT:
@@ -76,7 +75,7 @@ def seen_of(rows, value, points):
 @pytest.mark.parametrize("made", SMALL + OTHERS)
 def test_a_value_of_a_package_acts_the_same_as_a_parameter(txns, made):  # noqa: F811
     value, points = sample(made)
-    assert txns.run(seen_of, value=value, points=points) == seen_of([], *sample(made))
+    assert txns.run(seen_of, value=value, points=points) == seen_of([], value, points)
 
 
 @pytest.mark.parametrize("made", SMALL)

@@ -118,7 +118,8 @@ struct PersistentIds::State {
     return nan_recipe && PyFloat_CheckExact(object) && std::isnan(PyFloat_AS_DOUBLE(object));
   }
 
-  py::object nan_recipe = from_support("recipe_of_nan");  // For a job with packages.
+  // The first is for a job with packages.
+  py::object nan_recipe = from_support("recipe_of_nan") ?: from_support("id_of_nan");
   py::object parts = from_support("parts");
   py::object maker = from_support("LaidOutSet");
   bool texts_alike = hashes_texts_alike();

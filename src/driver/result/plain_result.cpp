@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/optimisation.h"
 #include "cpython/convert.h"
@@ -112,7 +113,9 @@ class Writer {
     const bool is_text = PyUnicode_CheckExact(raw);
     const bool is_long =
         (is_text && PyUnicode_GET_LENGTH(raw) > kLongestSharedText) || PyBytes_CheckExact(raw);
-    const bool has_identity = is_long || PyObject_IS_GC(raw) != 0 || is_table_record(object);
+    const bool is_nan = PyFloat_CheckExact(raw) && std::isnan(PyFloat_AS_DOUBLE(raw));
+    const bool has_identity =
+        is_long || is_nan || PyObject_IS_GC(raw) != 0 || is_table_record(object);
     if (!has_identity || !is_shared(object)) return write_new(object);
     if (const auto known = places_.find(raw); known != places_.end()) {
       return values_.recall(known->second);

@@ -163,7 +163,7 @@ class Description:
             self._seen[id(value)] = len(self._seen), value
         elif (changes and not isinstance(value, tuple)) or kind in _LIBRARY_CONTAINERS:
             self._unnumbered.append(value)
-        elif kind.__module__ == "zoneinfo" and "no_cache" in repr(value):
+        elif is_uncached_zone(value):
             self._unnumbered.append(value)
         text = f"{self._text(kind, False) if is_own else kind.__name__}"
         text += f"({self._contents(value, numbered)})"
@@ -234,6 +234,13 @@ class Description:
         if _are_plain(values):
             return ascii(values)[1:-1]
         return ", ".join([self._text(value, numbered) for value in values])
+
+
+def is_uncached_zone(value: Any) -> bool:
+    """Whether it is a `ZoneInfo` that its key would not find again."""
+    if (kind := type(value)).__name__ != "ZoneInfo" or kind.__module__ != "zoneinfo":
+        return False
+    return "key=" in repr(value) and not value.__reduce__()[1][1]
 
 
 def _has_many_atoms(value: Any) -> bool:

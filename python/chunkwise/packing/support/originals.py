@@ -12,7 +12,7 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from .describing import DESCRIBED, Description
+from .describing import DESCRIBED, Description, is_uncached_zone
 from .members import state_of
 
 ORIGINALS = "<originals>", ""  # Their place among a job's definitions.
@@ -59,7 +59,7 @@ def _is_own_zone(value: Any) -> bool:
     """Two times are subtracted by their clocks if they have the very same zone, and else in UTC."""
     if not issubclass(kind := type(value), datetime.tzinfo) or kind is datetime.timezone:
         return False
-    return kind.__module__ != "zoneinfo" or "no_cache" in repr(value)
+    return kind.__module__ != "zoneinfo" or is_uncached_zone(value)
 
 
 def _home_of(value: Any) -> str:

@@ -349,8 +349,8 @@ def fill_as(value: Any, parts: dict[str, Any]) -> Any:
             base.__setitem__(value, *entry)
     if "frames" in parts:
         BaseException.with_traceback(value, traceback_with(parts["frames"]))
-    if "is_own_dict" in parts:
-        object.__setattr__(value, "__dict__", value)
+    if "is_own_dict" in parts or "dict" in parts:
+        object.__setattr__(value, "__dict__", parts.get("dict", value))
     return _fill_state(value, parts)
 
 

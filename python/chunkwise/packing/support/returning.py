@@ -5,14 +5,17 @@ Some parts are not what the job was asked for, such as the methods of a local cl
 that led to another. If one of those cannot come back, the client gets what refuses any use of it.
 """
 
+import collections
 import copy
 import copyreg
 import enum
 import functools
 import math
+import operator
+import struct
 import sys
 from collections.abc import Callable, Iterator
-from types import CellType, CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from .crossing import PLAIN_CONTAINERS, ROOM, SCALARS, Crossing
@@ -91,6 +94,42 @@ def _as_it_is(_value: Any) -> Any:
     return NotImplemented
 
 
+def _way_when_bare(kind: type) -> Way:
+    if not kind.__dictoffset__ or not is_open(kind):
+        return _as_it_is
+    # The function may be behind a guard, which holds its arguments too.
+    count, probe = sys.getrefcount, SimpleNamespace()
+    unshared = count(probe.__dict__)
+    return lambda v: NotImplemented if count(v.__dict__) <= unshared else _with_shared_dict(v)
+
+
+def _with_shared_dict(value: Any) -> Any:
+    """Pickle would put the entries of its `__dict__` in a new one, which nothing else holds."""
+    maker, arguments, parts, *rest = own_recipe(value, asks_hooks=False)
+    if "is_own_dict" not in parts:
+        parts = {**parts, "attributes": {}, "dict": value.__dict__}
+    return maker, arguments, parts, *rest
+
+
+def _of_ordered_dict(value: Any) -> Any:
+    """After `move_to_end`, the methods of dict see another order."""
+    if all(map(operator.is_, dict.keys(value), value)):
+        return NotImplemented
+    return type(value), (), ([*value], vars(value)), None, iter(dict.items(value)), fill_order
+
+
+def fill_order(value: Any, state: tuple[list[Any], dict[str, Any]]) -> None:
+    for key in state[0]:
+        collections.OrderedDict.move_to_end(value, key)
+    vars(value).update(state[1])
+
+
+def id_of_nan(nan: float) -> bytes:
+    """A container finds a NaN only as the same object. Pickle copies each float that it meets, but
+    writes one object of bytes only once."""
+    return b"" if nan is math.nan else struct.pack("d", nan)
+
+
 def _is_standard_error(kind: type) -> bool:
     is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names
     return issubclass(kind, BaseException) and is_standard and not is_of_the_job(kind)
@@ -143,6 +182,8 @@ class Returner:
         if (row := row_of(kind)) and row.returns:
             if kind.__name__.startswith(("dict_", "odict_")):
                 return self._of_view
+            if kind is collections.OrderedDict:
+                return _of_ordered_dict
             way = recipe_of if row.take or row.extras else _as_it_is
             if not is_individual(kind):
                 return way
@@ -168,7 +209,7 @@ class Returner:
         if issubclass(kind, enum.Enum):
             return _as_it_is
         if self._is_local(kind) and is_open(kind):
-            return _as_it_is if self.is_bare(kind) else self._of_local_object
+            return _way_when_bare(kind) if self.is_bare(kind) else self._of_local_object
         way: Way = _as_it_is
         if needs_recipe(kind):
             way = own_recipe
@@ -176,7 +217,9 @@ class Returner:
             way = mended_recipe
         if has_own_hooks(kind):
             way = functools.partial(whole_recipe, way, lambda part: self._crosses(part, math.inf))
-        return way if way is _as_it_is else lambda value: self._checked(value, way(value))
+        if way is _as_it_is:
+            return _way_when_bare(kind)
+        return lambda value: self._checked(value, way(value))
 
     def _refuse(self, value: Any) -> Any:
         own_pickle(value)  # It has its own words for what nothing could copy, such as a lock.
@@ -206,7 +249,7 @@ class Returner:
             return [*value, *value.values()] if type(value) is dict else value
         recipe = self.recipe(value)
         if recipe is NotImplemented and (isinstance(value, type) or _is_routine(value)):
-            if is_of_the_job(value) or isinstance(value, type) and _can_name(value):
+            if _can_name(value):
                 return ()
             raise NoRow(value.__qualname__)
         recipe = own_pickle(value) if recipe is NotImplemented else recipe
@@ -407,5 +450,8 @@ def _is_routine(value: Any) -> bool:
     return type(value) is FunctionType or _is_named_routine(type(value))
 
 
-def _can_name(kind: type) -> bool:
-    return is_returnable(kind.__module__, kind.__name__) or _is_standard_error(kind)
+def _can_name(value: Any) -> bool:
+    """Whether the client would find this class or function by its name."""
+    if is_of_the_job(value) or not isinstance(value, type):
+        return is_of_the_job(value) and is_exported(value)
+    return is_returnable(value.__module__, value.__name__) or _is_standard_error(value)
