@@ -78,6 +78,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Backups by the nodes, which add only what changed](backups-by-the-nodes.md)
 - [Streams from Kafka, exactly once](streams-from-kafka.md)
 - [What backups and streams assume of S3 and Kafka](s3-and-kafka-reviewed.md)
+- [What a stream can know of its topic](what-a-stream-can-know.md)
 
 ## Jobs: processes and fixed costs
 

@@ -360,6 +360,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-646: A stream was refused its own rejects once one was compacted away](promise-646-compacted-reject.md)
 - [hang-773: A partition stopped as a new topic with no outage](hang-773-stopped-with-no-outage.md)
 - [hang-775: An outage of two minutes stopped every idle, emptied partition](hang-775-idle-partitions-after-an-outage.md)
+- [loss-1011: A stream missed deletes in gaps that it judged on trust](loss-1011-gaps-judged-on-trust.md)
 
 ## A job's copies did not learn what became of it
 
@@ -436,6 +437,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-868: A damaged part of an open load held up all purges on its node](hang-868-a-damaged-part-held-up-all-purges.md)
 - [Light writes kept a stray copy of erased records in an intake file](hole-a-stray-copy-in-an-open-intake-file.md)
 - [hole-901: A stream's stale reader stored purged records again](hole-901-a-stale-stream-reader-stored-purged-records.md)
+- [hole-1020: Rejects went to the table of a user with no rights](hole-1020-rejects-in-an-outsiders-table.md)
+- [hole-1021: Members that a stream ignored were stored after all](hole-1021-ignored-members-were-stored.md)
+- [hole-1022: A stream's password outlived it in the commit log's file](hole-1022-a-password-outlived-its-stream.md)
+- [hole-1140: A reject that was deleted and purged was written again](hole-1140-an-erased-reject-came-back.md)
 
 ## Something had no bound, or one that all users shared
 
@@ -593,7 +598,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-813: Later purges kept a purge from ending while loads overlapped](hang-813-later-purges-and-loads.md)
 - [hang-833: A broker that dies stalls the other brokers' partitions once](hang-833-a-dying-broker-stalls-the-others-once.md)
 - [hang-920: A purge and a repair did not end after several faults (open, not reproduced)](hang-920-a-purge-and-a-repair-did-not-end.md)
-- [hang-921: Purges in quick succession starve a stream whose broker is slow (open)](hang-921-purges-starve-a-stream.md)
+- [hang-921: Purges in quick succession starve a stream whose broker is slow](hang-921-purges-starve-a-stream.md)
 
 ## A test was wrong, or raced
 

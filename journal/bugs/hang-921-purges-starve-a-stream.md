@@ -1,4 +1,4 @@
-# hang-921: Purges in quick succession starve a stream whose broker is slow (open)
+# hang-921: Purges in quick succession starve a stream whose broker is slow
 
 **Found by** an independent tester (a model), who tried the fix of [hole-901](hole-901-a-stale-stream-reader-stored-purged-records.md). Release 0.4 keeps up.
 
@@ -6,6 +6,9 @@
 
 **Cause, by the code.** After each purge the reader's batch is refused, and the reader connects anew. The next purge comes before its first batch commits.
 
-**Not fixed.** The reader could ask the log for its offsets again and keep its connections. That was not tried. The fix of hole-901 stays, since erased records on a disk are worse than a lag.
+**Fix.** After a purge the reader asks the log for its offsets, and keeps its batch and its connections if nobody else has moved any of them. Those records were then not taken before the purge, so hole-901 stays closed.
+Another reader's rejects move no offset, so each later write of rejects asks again.
 
 **Test.** `test_a_stream_from_a_slow_broker_goes_on_between_purges`.
+
+**Cost.** One question to the log for each purge, and a copy of each batch, kept for a second try.

@@ -111,6 +111,9 @@ class Table(Readable):
                 state = json.loads(self._transport.call(ask, max(left, 1))[0])
         for address in state["away"]:
             print(f"note: {address} is down, and purges when it returns", file=sys.stderr)
+        remains = state.get("remains") or {}
+        if places := [f"{name}: {it}" for name, it in remains.items() if it]:
+            print(f"note: erased data may remain in {', '.join(places)}", file=sys.stderr)
         return list(state["away"])
 
     def load(self, source: Any, *, timeout: float = 10 * DEFAULT_TIMEOUT, **reading: Any) -> Ack:

@@ -185,6 +185,24 @@ void delete_prefix(const Target& target, const TableOptions& options) {
              text_of(ack["snapshot"]));
 }
 
+namespace {
+
+void print_remains(const Json& remains) {
+  if (remains.is_null()) return;
+  for (const Json& table : remains.at("rejects")) {
+    fmt::print(stderr,
+               "note: {} has rejected messages of its streams; delete and purge there too\n",
+               table.is_null() ? "a table that you may not read" : text_of(table));
+  }
+  for (const Json& key : remains.at("bounds")) {
+    fmt::print(stderr, "note: a range begins at {}, which may be an erased key\n", text_of(key));
+  }
+  if (const Json& more = remains.at("more_bounds"); more != 0)
+    fmt::print(stderr, "note: {} more ranges may begin at an erased key\n", text_of(more));
+}
+
+}  // namespace
+
 void purge_table(const Target& target, const TableOptions& options) {
   const auto end = std::chrono::steady_clock::now() + from_seconds(options.timeout_seconds);
   const std::unique_ptr<ApiClient> client = target.connect();
@@ -213,6 +231,7 @@ void purge_table(const Target& target, const TableOptions& options) {
   for (const Json& node : state["away"]) {
     fmt::print("{} is down, and does so when it returns\n", text_of(node));
   }
+  print_remains(state.value("remains", Json()));
 }
 
 void add_tag(const Target& target, const std::string& name, const std::string& keep) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,19 +28,28 @@ struct RecordFingerprint {
   int64_t offset = 0;
   uint64_t checksum = 0;  // Of the key, the value and the timestamp.
 
-  bool operator==(const RecordFingerprint&) const = default;
+  auto operator<=>(const RecordFingerprint&) const = default;
   CW_FIELDS(offset, checksum)
 };
 
-// When a partition last had nothing more to read.
+// When a partition last had nothing more to read, and what is known of its topic since. Times are
+// in milliseconds since 1970.
 struct CatchUp {
-  int64_t time = 0;  // Milliseconds since 1970.
+  int64_t time = 0;
   // Its end when the stream began. Any later gap has arisen behind the stream's back.
   std::optional<int64_t> first_end;
   int64_t accepted_end = 0;  // An operator has accepted the gaps before it.
-  int64_t seen = 0;          // When it was last known to be the same log, if that is known.
+  int64_t vouched = 0;       // When an operator said which log it is, until a reader has seen that.
+  // For how long Kafka has kept its tombstones at the least, from `time` to `settings_seen`.
+  int64_t least_retention = 0;
+  int64_t settings_seen = 0;
+  std::string topic_id;  // Kafka's own, if its brokers gave one.
 
-  CW_FIELDS(time, first_end, accepted_end, seen)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(time, first_end, accepted_end, vouched);
+    if (archive.format() > 4) archive(least_retention, settings_seen, topic_id);
+  }
 };
 
 struct StreamInfo {
@@ -53,16 +63,22 @@ struct StreamInfo {
   std::map<int32_t, RecordFingerprint> last_records;  // Of the partitions that have given one.
   uint64_t version = 0;                               // Of its settings.
   std::map<int32_t, CatchUp> caught_up;               // Of the partitions for which it is known.
+  // The records past the offsets whose rejects are written. A user may have erased those since.
+  std::map<int32_t, std::set<RecordFingerprint>> rejected;
 
   // A partition that the topic gains is read from its very first record.
   int64_t offset_of(int32_t partition) const {
     const auto found = offsets.find(partition);
     return found == offsets.end() ? 0 : found->second;
   }
+  StreamInfo without_progress() const {
+    return {id, table, rejects, source, ignored, {}, {}, version};
+  }
   template <class Archive>
   void serialize(Archive& archive) {
     archive(id, table, rejects, source, ignored, offsets, last_records);
     if (archive.format() > 3) archive(version, caught_up);
+    if (archive.format() > 4) archive(rejected);
   }
 };
 
@@ -72,35 +88,48 @@ struct OffsetStep {
   int64_t to = 0;
   std::optional<RecordFingerprint> last_record;  // With none, the earlier one stands.
   std::optional<CatchUp> caught_up;              // Likewise.
+  std::set<RecordFingerprint> rejected;          // From `to` on.
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, from, to, last_record);
     if (archive.format() > 3) archive(caught_up);
+    if (archive.format() > 4) archive(rejected);
   }
 };
 
 // Refused if the table has a stream from a topic of that name. With no offsets, it only changes the
 // settings of the stream that has its id, and gets kStale unless its version is the next.
 struct AddStream {
-  static constexpr std::string_view kName = "AddStream.4";
+  static constexpr std::string_view kName = "AddStream.5";
   StreamInfo stream;
+  // It is refused if it starts past the offsets at which an earlier stream from that topic ended.
+  bool must_go_on = false;
 
-  CW_FIELDS(stream)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(stream);
+    if (archive.format() > 4) archive(must_go_on);
+  }
 };
 
 struct RemoveStream {
-  static constexpr std::string_view kName = "RemoveStream";
+  static constexpr std::string_view kName = "RemoveStream.5";
   StreamId stream;
+  bool keeps_offsets = false;  // For `must_go_on`.
 
-  CW_FIELDS(stream)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(stream);
+    if (archive.format() > 4) archive(keeps_offsets);
+  }
 };
 
-// Gets kStale unless each partition is at its step's `from`, and the settings are of that version.
-// Offsets only rise, so of two readers of the same records one succeeds. A batch carries the
-// advance over its own records.
+// Gets kStale unless each partition is at its step's `from`, none of the step's rejects is written,
+// and the settings are of that version. Offsets only rise, so of two readers of the same records
+// one succeeds. A batch carries the advance over its own records.
 struct AdvanceStream {
-  static constexpr std::string_view kName = "AdvanceStream.4";
+  static constexpr std::string_view kName = "AdvanceStream.5";
   StreamId stream;
   std::vector<OffsetStep> steps;
   uint64_t version = 0;

@@ -136,6 +136,28 @@ TEST_F(State, NothingCommitsUnderAStreamsEarlierSettings) {
   EXPECT_EQ(state.streams().all().at(kStream).caught_up.at(0).time, 7);
 }
 
+TEST_F(State, ARejectIsWrittenOnceThoughItsBatchIsReadAgain) {
+  constexpr StreamId kStream{3};
+  const auto note = [&](RecordFingerprint record) {
+    return run(AdvanceStream{kStream, {{.rejected = {record}}}}).refusal;
+  };
+  run(AddStream{{.id = kStream, .table = kTable, .offsets = {{0, 0}}}});
+  EXPECT_FALSE(note({1, 7}));
+  EXPECT_EQ(note({1, 7}), ErrorCode::kStale);
+  EXPECT_FALSE(note({1, 8}));
+  EXPECT_FALSE(note({4, 9}));
+  run(AdvanceStream{kStream, {{0, 0, 4}}});
+  EXPECT_EQ(state.streams().all().at(kStream).rejected.at(0).size(), 1);
+  run(AdvanceStream{kStream, {{0, 4, 5}}});
+  EXPECT_TRUE(state.streams().all().at(kStream).rejected.empty());
+}
+
+TEST_F(State, ThePropertiesOfARefusedStreamAreSecretsToo) {
+  const AddStream add{{.id = StreamId{3}, .table = kTable, .source = {.properties = {{"k", "v"}}}}};
+  EXPECT_TRUE(run(MakeChange{{}, encode_command(add)}).refusal);
+  EXPECT_EQ(state.streams().last_secret(), epoch());
+}
+
 TEST_F(State, AStreamPassesToTheDraftThatFillsItsTableAndEndsWithIt) {
   const AddStream new_settings{{.id = StreamId{3}, .table = kTable, .ignored = {"x"}}};
   EXPECT_EQ(run(new_settings).refusal, ErrorCode::kStale);

@@ -3,8 +3,11 @@
 It is for what librdkafka's mocks cannot do: transactions' markers, compaction and added partitions.
 """
 
+import base64
 import contextlib
 import gzip
+import hashlib
+import hmac
 import socketserver
 import struct
 import threading
@@ -38,6 +41,27 @@ def array(items):
 
 def string(text):
     return struct.pack(">h", len(text)) + text.encode()
+
+
+def short_string(text):
+    """As the flexible versions have it."""
+    size = len(text) + 1
+    return (bytes([size]) if size < 128 else bytes([size & 127 | 128, size >> 7])) + text.encode()
+
+
+def scram_sha_512(first):
+    """The server's side for ann, by RFC 5802. It is sent each message, and gives None to refuse."""
+    bare = first.removeprefix(b"n,,")
+    nonce = bare.removeprefix(b"n=ann,r=") + b"more"
+    challenge = b"r=%s,s=%s,i=4096" % (nonce, base64.b64encode(b"salt"))
+    last, proof = (yield challenge).split(b",p=")
+    salted = hashlib.pbkdf2_hmac("sha512", b"hunter2", b"salt", 4096)
+    key, server_key = (hmac.digest(salted, k, "sha512") for k in (b"Client Key", b"Server Key"))
+    said = b",".join([bare, challenge, last])
+    signature = hmac.digest(hashlib.sha512(key).digest(), said, "sha512")
+    is_right = base64.b64decode(proof) == bytes(a ^ b for a, b in zip(key, signature))
+    answer = b"v=" + base64.b64encode(hmac.digest(server_key, said, "sha512"))
+    yield answer if is_right and last.endswith(nonce) else None
 
 
 class Partition:
@@ -103,6 +127,8 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         super().__init__((host, port), ScriptedHandler)
         self.address, self.partitions = f"{host}:{self.server_address[1]}", [Partition()]
         self.cluster_id = "scripted"
+        self.topic_id = None  # 16 bytes. Without, it is as Kafka before 2.8.
+        self.takes_scram = False
         self.listeners = []  # One for each broker of its cluster.
         self.leaders = {}  # By partition, where it is not the first.
         self.controller = 1
@@ -130,6 +156,8 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
 
 
 class ScriptedHandler(socketserver.StreamRequestHandler):
+    scram = None
+
     def handle(self):
         with contextlib.suppress(OSError):
             while size := self.rfile.read(4):
@@ -142,6 +170,7 @@ class ScriptedHandler(socketserver.StreamRequestHandler):
 
     def versions(self, version, body):
         newest = {0: 3, 1: 4, 2: 1, 3: 2, 17: 1, 18: 0, 36: 0, 11: 0, 32: 0}
+        newest[3] = 10 if self.server.topic_id else 2
         known = [struct.pack(">hhh", kind, 0, last) for kind, last in newest.items()]
         return struct.pack(">h", 35) + array([]) if version else bytes(2) + array(known)
 
@@ -149,9 +178,24 @@ class ScriptedHandler(socketserver.StreamRequestHandler):
         return bytes(2) + array([string("PLAIN"), string("SCRAM-SHA-512")])
 
     def log_in(self, version, body):
+        if self.server.takes_scram:
+            is_first, self.scram = not self.scram, self.scram or scram_sha_512(body[4:])
+            said = self.scram.send(None if is_first else body[4:]) or b""
+            return struct.pack(">hhi", 0 if said else 58, -1, len(said)) + said
         return struct.pack(">h", 58 * (body[4:] != b"\0ann\0hunter2")) + string("wrong") + bytes(4)
 
+    def metadata_with_id(self, body):
+        """Version 10, without the partitions. The broker has a tag that no client knows."""
+        assert body == b"\0\2" + bytes(16) + short_string(TOPIC) + bytes(5)
+        host, port = self.server.server_address
+        broker = struct.pack(">i", 1) + short_string(host) + struct.pack(">i", port) + b"\0\1\7\2ab"
+        cluster = short_string(self.server.cluster_id) + struct.pack(">i", self.server.controller)
+        topic = bytes(2) + short_string(TOPIC) + self.server.topic_id + b"\0\1" + bytes(5)
+        return bytes(5) + b"\2" + broker + cluster + b"\2" + topic + bytes(5)
+
     def metadata(self, version, body):
+        if version == 10:
+            return self.metadata_with_id(body)
         one = struct.pack(">i", 1)
         brokers = [
             struct.pack(">i", n) + string(host) + struct.pack(">ih", port, -1)
@@ -166,7 +210,8 @@ class ScriptedHandler(socketserver.StreamRequestHandler):
         ]
         topic = bytes(2) + string(TOPIC) + b"\0" + array(partitions)
         controller = struct.pack(">i", self.server.controller)
-        return array(brokers) + string(self.server.cluster_id) + controller + array([topic])
+        whole = array(brokers) + string(self.server.cluster_id) + controller + array([topic])
+        return bytes(4 if version > 2 else 0) + whole
 
     def settings(self, version, body):
         given = self.server.settings or {}

@@ -8,6 +8,7 @@ import pytest
 import s3_servers
 from local_cluster import wait_until
 from scripted_broker import ScriptedBroker
+from test_stream_doubts import NEW_ID, OLD_ID, catch_up, new_stream, nodes_down
 
 from rig.kafka import TOPIC
 
@@ -59,4 +60,23 @@ def test_a_stream_with_a_password(start_cluster, secure, tmp_path):
         file.write_text("\n".join(lines) + "hunter2")
         cluster.command(*words, "--properties", file)
         wait_until(lambda: table.get(1))
+        cluster.command("down")
+
+
+@pytest.mark.parametrize("mechanism", ["PLAIN", "SCRAM-SHA-512"])
+def test_a_topics_id_is_asked_for_with_the_streams_login(
+    start_cluster, secure, tmp_path, mechanism
+):
+    cluster, file = start_cluster(1), tmp_path / "kafka.properties"
+    stream = new_stream(cluster)
+    with contextlib.closing(ScriptedBroker()) as broker:
+        broker.topic_id, broker.takes_scram = OLD_ID, mechanism != "PLAIN"
+        certificate = secure(broker)
+        lines = ["security.protocol=SASL_SSL", f"ssl.ca.location={certificate}"]
+        lines += [f"sasl.mechanism={mechanism}", "sasl.username=ann", "sasl.password=hunter2"]
+        file.write_text("\n".join(lines))
+        catch_up(stream, broker, "--properties", file)
+        with nodes_down(stream):
+            broker.topic_id = NEW_ID
+        assert "another id" in stream.stop_of(0)
         cluster.command("down")

@@ -5,7 +5,6 @@ import threading
 import time
 from contextlib import closing
 
-import pytest
 from detached import follower
 from local_cluster import wait_until
 from test_erasing import files_with
@@ -60,7 +59,6 @@ def test_a_reader_that_another_has_overtaken_stores_nothing(start_cluster, scrip
     assert [record.name for record in people.scan()] == ["ann", "tom"]
 
 
-@pytest.mark.known_issue("hang-921", race=True)
 def test_a_stream_from_a_slow_broker_goes_on_between_purges(start_cluster, scripted):  # noqa: F811
     cluster = start_cluster()
     numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")
@@ -74,3 +72,21 @@ def test_a_stream_from_a_slow_broker_goes_on_between_purges(start_cluster, scrip
         numbers.purge()
         log.append({"n": n})
     assert len(numbers) > 2
+
+
+def test_a_purge_names_what_it_does_not_reach(start_cluster, scripted, capsys):  # noqa: F811
+    db = (cluster := start_cluster(1)).connect()
+    people, other = (db.create_table(name, {"name": "str"}, "name") for name in ("people", "other"))
+    names = [{"name": name} for name in ("ann", "mia", "zoe")]
+    assert Api(cluster).post("/v1/tables/people/presplit?ranges=3", names) == {"ranges": 3}
+    people.write(names)
+    scripted.partitions[0].append(b"bad")
+    (stream := Stream(cluster, people)).add(scripted, "--rejects=bad")
+    stream.reach(1)
+    stream.command("remove")
+    people.delete(prefix="zoe")
+    notes = cluster.command("purge", "people").stderr
+    assert "bad has rejected messages" in notes and "zoe" in notes and "mia" not in notes
+    people.purge()
+    assert "rejects: ['bad']" in capsys.readouterr().err
+    assert cluster.command("purge", other.name).stderr == ""

@@ -13,9 +13,11 @@ from local_cluster import wait_until
 from scripted_broker import Partition, ScriptedBroker, ScriptedHandler
 from test_http import Api
 from test_node_memory import staying_within_budget
-from test_streams import COLUMNS, Stream, records
+from test_streams import COLUMNS, Stream, compacted, records
 
 from rig.kafka import TOPIC
+
+OLD_ID, NEW_ID = b"o" * 16, b"n" * 16
 
 
 @pytest.fixture
@@ -76,6 +78,7 @@ def test_an_idle_reader_notices_a_new_topic_of_the_same_length(stream, broker):
 
 
 def test_an_expiry_that_a_reader_saw_is_remembered(stream, broker):
+    broker.topic_id, broker.settings = OLD_ID, compacted(10**8)
     broker.partitions = [log := log_of(*records(0, 1))]
     catch_up(stream, broker)
     log.start = 2
@@ -92,10 +95,6 @@ def commit(log, *numbers):
         log.end_transaction(1, commits=True)
 
 
-def compacted(milliseconds):
-    return {"cleanup.policy": "delete,compact", "delete.retention.ms": milliseconds}
-
-
 @pytest.mark.parametrize("rest", [records(3), []], ids=["inside", "at-the-end"])
 @pytest.mark.parametrize("settings", [compacted(1), None], ids=["told", "untold"])
 def test_a_gap_that_may_have_held_tombstones_stops_a_partition(stream, broker, settings, rest):
@@ -110,19 +109,19 @@ def test_a_gap_that_may_have_held_tombstones_stops_a_partition(stream, broker, s
 
 
 @pytest.mark.parametrize(
-    "settings, stops, has_transactions",
+    "settings, has_transactions",
     [
-        (compacted(10**8), True, True),
-        (compacted(10**8), True, False),
-        (None, True, True),
-        ({"cleanup.policy": "delete"}, False, True),
-        ({"cleanup.policy": "delete"}, False, False),
+        (compacted(10**8), True),
+        (compacted(10**8), False),
+        (None, True),
+        ({"cleanup.policy": "delete"}, True),
+        ({"cleanup.policy": "delete"}, False),
     ],
 )
 def test_gaps_are_harmless_unless_tombstones_can_have_gone(
-    stream, broker, settings, stops, has_transactions
+    stream, broker, settings, has_transactions
 ):
-    """The records' timestamps are of 1970, which counts only for offsets that were given."""
+    """A hole in a topic that is not compacted shows that it was, with settings that nobody saw."""
     broker.settings, broker.partitions = settings, [log := Partition()]
     if has_transactions:
         commit(log, 0)
@@ -132,14 +131,64 @@ def test_gaps_are_harmless_unless_tombstones_can_have_gone(
     with nodes_down(stream):
         log.append(*([] if has_transactions else [...]), {"n": 1}, ..., {"n": 2})
     stop = stream.stop_before(5)
-    assert stop is None if settings else "tombstones at the offsets 3 to 3" in stop
+    first = 3 if has_transactions else 1
+    assert stop is None if settings == compacted(10**8) else f"offsets {first} to {first}" in stop
     stream.command("remove")
     stream.add(broker, "--from=0:1")
-    assert ("tombstones" in str(stream.stop_before(5))) == stops
-    if stops:
-        stream.reach(3 if has_transactions else 1)
-        stream.command("skip", "--partition=0", "--offset=3" if has_transactions else "--offset=1")
+    assert "tombstones" in str(stream.stop_before(5))
+    stream.reach(first)
+    stream.command("skip", "--partition=0", f"--offset={first}")
     stream.reach(5)
+
+
+@pytest.mark.parametrize(
+    "later", [compacted(10**8), {"cleanup.policy": "delete"}], ids=["raised", "not compacted"]
+)
+def test_a_gap_is_judged_by_the_lowest_retention_that_the_topic_has_had(stream, broker, later):
+    broker.settings, broker.partitions = compacted(1), [log := log_of({"n": 0})]
+    catch_up(stream, broker)
+    with nodes_down(stream):
+        log.append(..., {"n": 1})
+        broker.settings = later
+    assert "tombstones at the offsets 1 to 1" in str(stream.stop_before(3))
+
+
+def test_a_gap_stops_a_partition_whose_settings_nobody_saw_for_long(stream, broker, long_outage):
+    broker.settings, broker.partitions = compacted(10**8), [log := log_of({"n": 0})]
+    catch_up(stream, broker)
+    with long_outage:
+        commit(log, 1)
+        log.append(..., {"n": 2})
+    assert "may have been lower" in str(stream.stop_before(5))
+    stream.reach(2)
+
+
+@pytest.mark.parametrize("settings", [compacted(1), None], ids=["told", "untold"])
+def test_no_gap_is_too_new_to_have_held_a_tombstone(stream, broker, settings):
+    broker.settings, broker.partitions = settings, [log := log_of({"n": 0})]
+    catch_up(stream, broker)
+    log.append(..., {"n": 1})
+    assert "tombstones at the offsets 1 to 1" in str(stream.stop_before(3))
+
+
+@pytest.mark.parametrize("hours", [-1, 0, 1000])
+def test_a_producers_clock_dates_no_backlog(stream, broker, hours):
+    broker.settings, (log,) = compacted(10**8), broker.partitions
+    log.append({"n": 0}, ..., {"n": 1}, at=int((time.time() + 3600 * hours) * 1000))
+    stream.table.write(records(0))
+    stream.add(broker, "--from=0:1")
+    assert "nothing tells how far" in str(stream.stop_before(3))
+
+
+def test_a_stream_that_is_added_again_jumps_over_no_expired_offsets(stream, broker):
+    broker.partitions = [log := log_of(*records(0))]
+    catch_up(stream, broker)
+    stream.command("remove")
+    log.append(*records(1, 2))
+    log.start = 2
+    assert "ended at offset 1 of partition 0" in stream.add(broker, check=False)
+    catch_up(stream, broker, "--from=0:2")
+    assert stream.numbers() == [0, 2]
 
 
 def test_a_gap_stops_a_partition_that_was_empty(stream, broker):
@@ -238,13 +287,14 @@ def test_a_gap_stops_a_partition_that_no_reader_has_seen(stream, broker, setting
 
 
 @pytest.mark.parametrize("is_restored", [True, False], ids=["restored", "new"])
-def test_a_given_offset_of_zero_is_a_first_reading_only_into_a_new_table(
-    stream, broker, is_restored
+@pytest.mark.parametrize("start", ["0:0", "earliest"])
+def test_a_partitions_start_is_a_first_reading_only_into_a_new_table(
+    stream, broker, is_restored, start
 ):
     broker.settings, broker.partitions = compacted(10**8), [log_of(..., {"n": 1})]
     if is_restored:
         stream.table.write([{"n": 7}])
-    stream.add(broker, "--from=0:0")
+    stream.add(broker, "--from", start)
     assert ("tombstones" in str(stream.stop_before(2))) == is_restored
 
 
@@ -286,13 +336,33 @@ def test_a_gap_among_transactions_stops_a_topic_whose_settings_are_untold(stream
     assert stream.stop_before(4)
 
 
-@pytest.mark.known_issue("loss-362")
-def test_a_new_topic_that_has_expired_as_far_as_the_old_one_is_noticed(stream, broker):
-    broker.partitions = [log_of(*records(0, 1), start=2)]
+@pytest.mark.parametrize("numbers", [(2, 3, 4), (2, 3)], ids=["with more", "empty"])
+@pytest.mark.parametrize("ids", [(OLD_ID, NEW_ID), (None, None)], ids=["ids", "no ids"])
+def test_a_new_topic_that_has_expired_as_far_as_the_old_one_is_noticed(
+    stream, broker, ids, numbers
+):
+    broker.topic_id = ids[0]
+    broker.partitions = [log_of(*records(0, 1), start=2), other := Partition()]
+    catch_up(stream, broker)
+    other.append(*records(7))  # It commits after what the reader has seen so far.
+    stream.reach(2, 1)
+    with nodes_down(stream):
+        broker.topic_id, broker.partitions[0] = ids[1], log_of(*records(*numbers), start=2)
+    wait_until(lambda: stream.listed("stopped")[0] or stream.listed("lag")[0] == 0)
+    assert "made anew" in str(stream.listed("stopped")[0]) and stream.numbers() == [7]
+
+
+def test_a_new_topic_with_the_same_last_record_is_noticed_by_its_id(stream, broker):
+    broker.topic_id, broker.partitions = OLD_ID, [log_of(*records(0, 1))]
     catch_up(stream, broker)
     with nodes_down(stream):
-        broker.partitions = [log_of(*records(2, 3, 4), start=2)]
-    assert stream.stop_before(3)
+        broker.topic_id, broker.partitions = NEW_ID, [log_of(*records(5, 1, 2))]
+    assert "another id" in str(stream.stop_before(3)) and stream.numbers() == [0, 1]
+    stream.command("skip", "--partition=0", "--offset=2")
+    stream.reach(3)
+    with nodes_down(stream):
+        broker.topic_id = OLD_ID
+    assert "another id" in stream.stop_of(0)
 
 
 # It is a second ahead for each byte of the file LEAD.
@@ -337,15 +407,13 @@ def long_outage(stream, pass_time):
     return outage()
 
 
-@pytest.mark.parametrize(
-    "numbers",
-    [(2, 3, 4), pytest.param((2, 3), marks=pytest.mark.known_issue("loss-362"))],
-    ids=["with more", "empty"],
-)
+@pytest.mark.parametrize("numbers", [(2, 3, 4), (2, 3)], ids=["with more", "empty"])
 def test_an_emptied_partition_stops_after_a_long_outage(stream, broker, long_outage, numbers):
+    """Its brokers are upgraded meanwhile, and give an id from then on."""
     broker.partitions = [log_of(*records(0, 1), start=2)]
     catch_up(stream, broker)
     with long_outage:
+        broker.topic_id = NEW_ID
         broker.partitions = [log := log_of(*records(*numbers), start=2)]
     wait_until(lambda: stream.listed("stopped")[0] or stream.listed("lag") == [0])
     assert "made anew" in str(stream.listed("stopped")) and stream.numbers() == []
@@ -366,6 +434,7 @@ def test_a_long_outage_stops_no_partition_that_can_hide_nothing(stream, broker, 
 
 
 def test_a_long_outage_stops_no_idle_partition(stream, broker, long_outage):
+    broker.topic_id = OLD_ID
     broker.partitions = [log := log_of(*records(0, 1), start=2)]
     catch_up(stream, broker)
     with long_outage:
@@ -378,7 +447,7 @@ def test_a_long_outage_stops_no_idle_partition(stream, broker, long_outage):
 
 def test_a_wait_at_a_bad_first_record_is_no_outage(stream, broker, pass_time):
     bad = log_of(*records(0, 1), {"n": 2, "unknown": 1}, start=2)
-    broker.partitions = [bad, other := Partition()]
+    broker.topic_id, broker.partitions = OLD_ID, [bad, other := Partition()]
     stream.add(broker)
     for _ in range(3):
         with nodes_down(stream):
@@ -446,7 +515,6 @@ def test_a_dead_broker_holds_up_no_other_partition(stream, broker):
         revived.set()
 
 
-@pytest.mark.known_issue("hang-833", race=True, raises=AssertionError)
 def test_a_broker_that_dies_holds_up_no_other_partition(stream, broker):
     """Likewise, if it has answered before. The fetch that it misses may only read ahead."""
 

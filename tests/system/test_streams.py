@@ -79,6 +79,10 @@ def stream(shared_cluster, table, mock, scripted, twin):
     made.command("remove", check=False)
 
 
+def compacted(milliseconds):
+    return {"cleanup.policy": "delete,compact", "delete.retention.ms": milliseconds}
+
+
 def records(*numbers):
     return [{"n": n} for n in numbers]
 
@@ -196,7 +200,7 @@ def test_only_committed_transactions_count_and_markers_leave_no_lag(stream, scri
 
 
 def test_compaction_leaves_gaps_and_an_added_partition_is_read_from_its_start(stream, scripted):
-    (log,) = scripted.partitions
+    scripted.settings, (log,) = compacted(10**8), scripted.partitions
     log.append(*records(-1))
     stream.add(scripted, "--from=latest")
     log.append(..., {"n": 0}, ..., {"n": 1}, ...)
@@ -279,6 +283,7 @@ def test_a_topic_that_was_made_anew_and_grew_while_the_nodes_were_down(scripted,
 def test_a_reader_goes_on_only_in_the_log_that_was_read(
     stream, scripted, twin, values, at, goes_on
 ):
+    scripted.settings = twin.settings = compacted(10**8)
     scripted.partitions[0].append({"n": 0}, ...)
     twin.partitions[0].append(*values, at=at)
     stream.add(scripted)

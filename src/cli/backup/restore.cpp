@@ -2,6 +2,7 @@
 // of the draft and of its loads follow from the backup, so a second run finds what the first did.
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "base/checksum.h"
@@ -87,7 +88,27 @@ Json describe_to_make(const SavedTable& table) {
   return description;
 }
 
-void report_stream(const std::string& topic, const std::map<int32_t, int64_t>& offsets) {
+std::string shell_word(const std::string& text) {
+  if (percent_encode(text) == text && !text.starts_with('~')) return text;
+  return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
+}
+
+// `options` is null in backups of 0.5 and earlier.
+void report_stream(const std::string& topic, const std::map<int32_t, int64_t>& offsets,
+                   const Json& options) {
+  std::string words;
+  if (options.is_null()) {
+    fmt::print(
+        "  the backup does not say which members its stream from {} left out; add those to "
+        "the options below with --ignore, or they will be stored\n",
+        topic);
+  } else {
+    for (const Json& name : options.at("ignore")) {
+      words += " --ignore=" + shell_word(name.get<std::string>());
+    }
+    if (const Json& rejects = options.at("rejects"); !rejects.is_null())
+      words += " --rejects=" + shell_word(rejects.get<std::string>());
+  }
   std::map<int32_t, int64_t> valid;
   for (const auto& [partition, offset] : offsets) {
     if (offset < kRewoundMark) {
@@ -99,15 +120,18 @@ void report_stream(const std::string& topic, const std::map<int32_t, int64_t>& o
         "offsets below read it from its start\n",
         partition, topic, offset - kRewoundMark);
   }
-  fmt::print("  it had a stream; to go on, use `stream add` with --topic {} --from {}\n", topic,
+  fmt::print("  it had a stream; to go on, use `stream add` with --topic {}{} --from {}\n", topic,
+             text_of(words),
              valid.empty() ? "earliest" : absl::StrJoin(valid, ",", absl::PairFormatter(":")));
 }
 
 void report_restored(const std::string& name, const SavedTable& table) {
   fmt::print("restored {} records into {}\n", table.records, name);
+  const Json options = table.description.value("stream_options", Json::object());
   for (const Json streams = table.description.value("streams", Json::object());
        const auto& [topic, offsets] : streams.items()) {
-    report_stream(text_of(topic), offsets.get<std::map<int32_t, int64_t>>());
+    report_stream(text_of(topic), offsets.get<std::map<int32_t, int64_t>>(),
+                  options.value(topic, Json()));
   }
   const Json& rule = table.description.at("retention");
   if (rule.is_null()) return;

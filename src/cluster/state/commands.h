@@ -321,7 +321,7 @@ struct GiveUpRanges {
 };
 
 struct CommitChunk {
-  static constexpr std::string_view kName = "CommitChunk.4";
+  static constexpr std::string_view kName = "CommitChunk.5";
   ChunkInfo chunk;
   Witnesses witnesses;
   std::vector<BatchInfo> batches;  // In the chunk's order.
@@ -428,7 +428,7 @@ struct FinishCheckedLoad {
 
 // A commit that ends no hold. Batches that would are kHeld, and a load that would gets kStale.
 struct UnlessHeld {
-  static constexpr std::string_view kName = "UnlessHeld.4";  // It grows with what it holds.
+  static constexpr std::string_view kName = "UnlessHeld.5";  // It grows with what it holds.
   static constexpr uint32_t kFirstFormat = 3;
   std::variant<CommitChunk, FinishLoad> commit;
 

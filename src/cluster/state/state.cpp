@@ -49,7 +49,7 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
   for (const Bytes& bytes : commands) {
     // Refusing one that this build cannot read would set this member apart from the others.
     const Command command = decode_command(bytes);
-    if (!inner_of(command).empty()) check(inner_of(command));
+    note_secrets(command);
     CommandResult result{epoch()};
     try {
       std::visit([&](const auto& each) { run(each, result); }, command);
@@ -61,6 +61,13 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
     replies.push_back(encode(result));
   }
   return replies;
+}
+
+// This also throws if it cannot read a command that is wrapped.
+void ClusterState::note_secrets(const Command& command) {
+  if (!inner_of(command).empty()) note_secrets(decode_command(inner_of(command)));
+  if (const auto* add = std::get_if<AddStream>(&command))
+    streams_.note_properties_of(add->stream, epoch());
 }
 
 void ClusterState::check(std::string_view command) const {
@@ -302,11 +309,11 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
 }
 
 void ClusterState::run(const AddStream& add, CommandResult& /*result*/) {
-  streams_.add(add.stream, layout_);
+  streams_.add(add, layout_, epoch());
 }
 
 void ClusterState::run(const RemoveStream& remove, CommandResult& /*result*/) {
-  streams_.remove(remove.stream);
+  streams_.remove(remove, epoch());
 }
 
 void ClusterState::run(const AdvanceStream& advance, CommandResult& /*result*/) {
@@ -467,7 +474,7 @@ void ClusterState::change_layout(LayoutChange change) {
     }
   }
   if (shares_by_user_) keep_tags_for_readers(change);
-  streams_.follow(change, layout_);
+  streams_.follow(change, layout_, epoch());
   change.epoch = epoch();
   layout_.apply(change);
   if (!change.tables.empty() || !change.removed_tables.empty()) draft_users_.forget_ended(layout_);

@@ -104,6 +104,13 @@ struct AskStreams {
   void serialize(Archive& /*archive*/) {}
 };
 
+// See Streams::last_secret.
+struct AskLastSecret {
+  using Answer = Epoch;
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
 // The tables whose purges wait for an open load or a draft. Those through the epoch do not.
 struct AskUnpurgedLoads {
   using Answer = std::map<TableId, Epoch>;
@@ -113,7 +120,7 @@ struct AskUnpurgedLoads {
 
 using Question = std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts,
                               AskLoadParts, AskBatch, AskIfAbandoned, AskLoadProgress,
-                              AskLastChanges, AskStreams, AskUnpurgedLoads>;
+                              AskLastChanges, AskStreams, AskUnpurgedLoads, AskLastSecret>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -237,6 +244,7 @@ class ClusterState final : public StateMachine {
   // Those that were removed by `floor` and that no lease names, by when they were removed.
   std::vector<std::string> unused_tags(Epoch floor) const;
   void change_layout(LayoutChange change);
+  void note_secrets(const Command& command);
   // Throws if this build cannot read it.
   void check(std::string_view command) const;
   // The same, and whether it has taken out the keys of records that cannot be taken.
@@ -263,6 +271,7 @@ class ClusterState final : public StateMachine {
   Epoch answer(const AskNewestSchema& ask) const;
   AskLastChanges::Answer answer(const AskLastChanges& ask) const;
   AskStreams::Answer answer(const AskStreams& /*ask*/) const { return streams_.all(); }
+  Epoch answer(const AskLastSecret& /*ask*/) const { return streams_.last_secret(); }
   AskUnpurgedLoads::Answer answer(const AskUnpurgedLoads& ask) const;
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;

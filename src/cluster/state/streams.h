@@ -1,6 +1,8 @@
 // The streams that the log knows of, with their offsets. Not thread-safe.
 #pragma once
 
+#include <deque>
+
 #include "base/error.h"
 #include "cluster/layout.h"
 #include "cluster/stream_info.h"
@@ -9,24 +11,47 @@ namespace chunkwise {
 
 Error stream_exists_error(std::string_view table, std::string_view topic);
 
+bool can_advance(const StreamInfo& stream, const AdvanceStream& advance);
+
 class Streams {
  public:
   static constexpr size_t kMost = 256;
 
   // Throws its refusal.
-  void add(const StreamInfo& stream, const Layout& layout);
-  void remove(StreamId id) { streams_.erase(id); }
+  void add(const AddStream& add, const Layout& layout, Epoch epoch);
+  void remove(const RemoveStream& remove, Epoch epoch);
   bool can_advance(const AdvanceStream& advance) const;
   void advance(const AdvanceStream& advance);
   // A stream ends with its table, unless a draft takes that table's place.
-  void follow(const LayoutChange& change, const Layout& before);
+  void follow(const LayoutChange& change, const Layout& before, Epoch epoch);
 
   const std::map<StreamId, StreamInfo>& all() const { return streams_; }
 
-  CW_FIELDS(streams_)
+  // The log's entries through this epoch may have properties that no stream has any longer.
+  Epoch last_secret() const { return last_secret_; }
+  // They have come into the log, whatever becomes of their command, or have left the state.
+  void note_properties_of(const StreamInfo& stream, Epoch epoch);
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(streams_);
+    if (archive.format() > 4) archive(ended_, last_secret_);
+  }
 
  private:
+  struct Ended {
+    TableId table;
+    std::string topic;
+    std::map<int32_t, int64_t> offsets;
+
+    CW_FIELDS(table, topic, offsets)
+  };
+
+  void change(const StreamInfo& settings, Epoch epoch);
+
   std::map<StreamId, StreamInfo> streams_;
+  std::deque<Ended> ended_;  // The last kMost, oldest first.
+  Epoch last_secret_;
 };
 
 }  // namespace chunkwise

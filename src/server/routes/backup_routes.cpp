@@ -137,7 +137,12 @@ Task<HttpResponse> begin_backup(ApiCall& call) {
     json["last_change"] = last_changes.at(id).value;
     json["last_purge"] = table->last_purge.epoch.value;
     for (const auto& [unused, stream] : point.streams) {
-      if (stream.table == id) json["streams"][stream.source.topic] = stream.offsets;
+      if (stream.table != id) continue;
+      const TableInfo* rejects = view.layout().table(stream.rejects);
+      json["streams"][stream.source.topic] = stream.offsets;
+      json["stream_options"][stream.source.topic] = {
+          {"ignore", stream.ignored},
+          {"rejects", rejects != nullptr ? Json(rejects->name) : Json()}};
     }
     return json;
   });

@@ -4,6 +4,7 @@
 #include "jobs/interval_delete.h"
 #include "server/api/json_records.h"
 #include "server/routes/routes.h"
+#include "server/streams/stream_batch.h"
 
 namespace chunkwise::routes {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 constexpr Duration kPatienceForJobs = 10s;
 constexpr Duration kRecheck = 250ms;
 constexpr uint64_t kMostNodesNamed = 5;
+constexpr size_t kMostBoundsNamed = 10;
+constexpr size_t kLookupsAtOnce = 32;
+constexpr size_t kMostLookups = 2048;
 
 // A purge ends the jobs that read older snapshots, and most are about to finish.
 Task<> wait_for_older_jobs(const ApiCall& call, Epoch snapshot) {
@@ -24,9 +28,91 @@ Task<> wait_for_older_jobs(const ApiCall& call, Epoch snapshot) {
   });
 }
 
+// The purge is done, so its answer must not be lost to them.
+Time end_of_lookups(const ApiCall& call) {
+  const Time now = call.context.env.now();
+  return now + std::min<Duration>(10s, (call.deadline() - now) / 3);
+}
+
+Task<bool> has_record_in(ApiContext& context, ReadPoint point, Key prefix) {
+  PageRequest request{
+      KeySet(KeyInterval::with_prefix(prefix)), {point.table.schema.key.front()}, 1};
+  while (true) {
+    const Page page = co_await context.jobs.read_page(point, request);
+    if (page.records.size > 0 || !page.resume) co_return page.records.size > 0;
+    request.keys = request.keys.intersect(KeyInterval{*page.resume});
+  }
+}
+
+// The keys at which ranges begin, and that no record has. Those that it has not looked up are only
+// counted.
+Task<> name_bare_bounds(const ApiCall& call, const TableInfo& table, Json& remains) {
+  ApiContext& context = call.context;
+  std::vector<Key> bounds;
+  for (const Range* range : context.store.view().layout().ranges_in(table.id)) {
+    if (range->keys.begin != Key()) bounds.push_back(range->keys.begin);
+  }
+  size_t unnamed = bounds.size();
+  bounds.resize(std::min(unnamed, kMostLookups));
+  Json& named = remains["bounds"] = Json::array();
+  const auto look = [&]() -> Task<> {
+    const ReadPoint point = co_await context.jobs.open(table.name, {});
+    for (size_t first = 0; first < bounds.size(); first += kLookupsAtOnce) {
+      std::vector<Task<bool>> lookups;
+      for (size_t i = first; i < std::min(bounds.size(), first + kLookupsAtOnce); ++i) {
+        lookups.push_back(has_record_in(context, point, bounds[i]));
+      }
+      for (size_t i = first; const bool is_live : co_await when_all(std::move(lookups))) {
+        const bool is_named = !is_live && named.size() < kMostBoundsNamed;
+        if (is_named) named.push_back(describe(table.schema, bounds[i]));
+        if (is_named || is_live) --unnamed;
+        ++i;
+      }
+    }
+  };
+  if (!bounds.empty()) co_await until(end_of_lookups(call), attempt(look()));
+  remains["more_bounds"] = unnamed;
+}
+
+// Those that have messages which were meant for the table, or cannot be read just now.
+Task<Json> name_rejects(const ApiCall& call, const TableInfo& table) {
+  ApiContext& context = call.context;
+  const Schema schema = rejects_schema();
+  std::map<TableId, std::string> candidates;
+  for (const auto& [id, other] : context.store.view().layout().tables()) {
+    if (other.schema == schema && other.first_write && !other.draft) candidates[id] = other.name;
+  }
+  const Field name[] = {std::string_view(table.name)};
+  const Time deadline = end_of_lookups(call);
+  Json names = Json::array();
+  for (const auto& candidate : candidates) {
+    bool has_any = true;
+    const auto look = [&]() -> Task<> {
+      has_any = co_await has_record_in(context, co_await context.jobs.open(candidate.second, {}),
+                                       make_key(schema, name));
+    };
+    co_await until(deadline, attempt(look()));
+    if (has_any) names.push_back(call.may_read(candidate.first) ? Json(candidate.second) : Json());
+  }
+  co_return names;
+}
+
+// Where erased data may be left, of the places that the cluster knows and no purge reaches.
+Task<Json> describe_remains(const ApiCall& call) {
+  Json remains = {{"rejects", Json::array()}, {"bounds", Json::array()}, {"more_bounds", 0}};
+  const TableInfo* known = call.context.store.view().layout().table_named(call.subject);
+  if (known == nullptr) co_return remains;
+  const TableInfo table = *known;
+  Json rejects = co_await name_rejects(call, table);
+  remains["rejects"] = std::move(rejects);
+  co_await name_bare_bounds(call, table, remains);
+  co_return remains;
+}
+
 // A node that is done may take a copy from one that is not, and which finishes before it is asked.
 // So all must be done twice running.
-Task<Json> describe_purge(ApiContext& context, std::string table, Purge purge) {
+Task<Json> describe_purge(const ApiCall& call, std::string table, Purge purge) {
+  ApiContext& context = call.context;
   const ClusterView& view = context.store.view();
   Json waiting = Json::array();
   Json away = Json::array();
@@ -47,11 +133,14 @@ Task<Json> describe_purge(ApiContext& context, std::string table, Purge purge) {
       }
     }
   }
+  Json remains;
+  if (waiting.empty() && purge.epoch) remains = co_await describe_remains(call);
   co_return Json{{"snapshot", purge.snapshot.value},
                  {"epoch", purge.epoch.value},
                  {"done", waiting.empty()},
                  {"waiting", waiting},
-                 {"away", away}};
+                 {"away", away},
+                 {"remains", remains}};
 }
 
 }  // namespace
@@ -97,7 +186,7 @@ Task<HttpResponse> purge(ApiCall& call) {
   call.audited_outcome = {{"snapshot", outcome.note}};
   for (Env& env = call.context.env; true; co_await env.sleep(kRecheck)) {
     const Json state =
-        co_await describe_purge(call.context, call.subject, {outcome.epoch, Epoch{outcome.note}});
+        co_await describe_purge(call, call.subject, {outcome.epoch, Epoch{outcome.note}});
     if (!waits || state["done"] == true) co_return json_response(state);
     if (env.now() + kRecheck < call.deadline()) continue;
     throw Error(ErrorCode::kOutcomeUnknown,
@@ -113,7 +202,7 @@ Task<HttpResponse> show_purge(ApiCall& call) {
   Purge purge = table.last_purge;
   if (const auto epoch = call.number("epoch"); epoch && Epoch{*epoch} < purge.epoch)
     purge = {Epoch{*epoch}, Epoch{call.required_number("snapshot", 0)}};
-  co_return json_response(co_await describe_purge(call.context, table.name, purge));
+  co_return json_response(co_await describe_purge(call, table.name, purge));
 }
 
 }  // namespace chunkwise::routes

@@ -130,6 +130,23 @@ Task<> refuse_to_replace_rejects(ApiCall& call, const StreamInfo& stream, std::s
               name, stream.source.topic);
 }
 
+// Anybody may make a table, and rejects are the raw messages of another.
+void require_no_outsider(const Users& users, const TableInfo& rejects, const ApiCall& call,
+                         TableId table) {
+  for (const auto& [name, user] : users.all()) {
+    const auto given = user.rights.find(rejects.id);
+    const Right right = given == user.rights.end() ? Right::kNone : given->second;
+    const bool controls = right == Right::kAdmin || name == rejects.creator;
+    const Right needed = controls ? Right::kAdmin : std::min(right, Right::kRead);
+    if (user.right_on(table) >= needed) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "the user {} {} '{}', and lacks the right {} on '{}', whose messages would go "
+                "there; name a new table for the rejects",
+                name, controls ? "controls" : "may read", rejects.name, name_of(needed),
+                call.subject);
+  }
+}
+
 // Makes the table if need be.
 Task<TableId> find_rejects(ApiCall& call, StreamInfo stream, std::string name) {
   if (name.empty()) co_return TableId{};
@@ -141,8 +158,9 @@ Task<TableId> find_rejects(ApiCall& call, StreamInfo stream, std::string name) {
     throw Error(ErrorCode::kInvalidInput, "'{}' is not a table of rejects; name a new one", name);
   }
   const TableId id = table->id;
-  if (std::exchange(stream.rejects, id) != id)
-    co_await refuse_to_replace_rejects(call, stream, name);
+  if (std::exchange(stream.rejects, id) == id) co_return id;
+  require_no_outsider(store.view().layout().users(), *table, call, stream.table);
+  co_await refuse_to_replace_rejects(call, stream, name);
   co_return id;
 }
 
@@ -281,25 +299,24 @@ Task<HttpResponse> add_stream(ApiCall& call) {
     const std::string from = body.text("from", "earliest");
     const ChooseOffsets choose = std::bind_front(first_offsets, from);
     TopicSurvey survey = co_await apply_settings(call, body, stream, choose);
-    const int64_t surveyed = calendar_now();
     stream.offsets = std::move(survey.offsets);
     stream.last_records = std::move(survey.last_records);
-    // With offsets of its own, as after a restore, it may have been behind for any time. The anchor
-    // tells, if there is one. Only a table that has had no write can need no earlier delete.
-    const bool has_own_offsets = from != "earliest" && from != "latest";
+    // A table with records may have been behind for any time, as after a restore or a removal.
+    const bool may_need_deletes = table.first_write && from != "latest";
     for (const auto& [partition, offset] : stream.offsets) {
-      CatchUp& start = stream.caught_up[partition];
-      start = {surveyed, survey.bounds.at(partition).end};
-      if (has_own_offsets && table.first_write) start = long_ago_at(offset);
-      if (has_own_offsets && offset > 0) start.time = 0;
+      BacklogAge start(may_need_deletes ? long_ago_at(offset)
+                                        : fresh_start_at(survey.bounds.at(partition).end));
+      start.note_settings(survey.settings);
+      start.note_sighting(survey.topic_id);
+      stream.caught_up[partition] = start.caught_up();
     }
     co_await require_place(call, stream, survey.shape);
     stream.rejects = co_await find_rejects(call, stream, body.text("rejects", ""));
     // That may have taken minutes, and the stream answers for its topic only from now on.
     for (auto& [partition, start] : stream.caught_up) {
-      start.seen = calendar_now();
+      start.vouched = calendar_now();
     }
-    co_return AddStream{stream};
+    co_return AddStream{stream, /*must_go_on=*/may_need_deletes && from == "earliest"};
   });
 }
 
@@ -307,23 +324,22 @@ Task<HttpResponse> change_stream(ApiCall& call) {
   const JsonObject body =
       read_settings(call, {"topic", "brokers", "properties", "rejects", "ignore"});
   co_return co_await change_streams(call, [&]() -> Task<Command> {
+    co_await call.context.store.client().refresh(call.deadline());
     StreamInfo stream = co_await find_stream(call, body.text("topic", ""));
     co_await apply_settings(call, body, stream, nullptr);
     if (body.find("rejects", Json::value_t::string) != nullptr) {
       stream.rejects = co_await find_rejects(call, stream, body.text("rejects"));
     }
-    stream.offsets.clear();
-    stream.last_records.clear();
-    stream.caught_up.clear();
     ++stream.version;
-    co_return AddStream{stream};
+    co_return AddStream{stream.without_progress()};
   });
 }
 
 Task<HttpResponse> remove_stream(ApiCall& call) {
   const JsonObject body = read_settings(call, {"topic"});
   co_return co_await change_streams(call, [&]() -> Task<Command> {
-    co_return RemoveStream{(co_await find_stream(call, body.text("topic", ""))).id};
+    co_return RemoveStream{(co_await find_stream(call, body.text("topic", ""))).id,
+                           /*keeps_offsets=*/true};
   });
 }
 
@@ -338,12 +354,15 @@ Task<HttpResponse> skip_in_stream(ApiCall& call) {
       const PartitionStop stop = report.stop.value_or(PartitionStop{});
       if (std::cmp_equal(number, partition) && std::cmp_equal(stop.offset, offset) &&
           stream.offset_of(number) == stop.offset && stop.skipped) {
-        OffsetStep step{number, stop.offset, stop.skip_to, stop.skipped, stream.caught_up[number]};
+        const CatchUp& before = stream.caught_up[number];
+        CatchUp after = before;
         if (stop.may_lack_deletes) {
-          const int64_t end = report.end.value_or(stop.skip_to);
-          step.caught_up = {calendar_now(), end, end};
+          after = fresh_start_at(report.end.value_or(stop.skip_to));
+          after.accepted_end = *after.first_end;
         }
-        step.caught_up->seen = calendar_now();
+        after.topic_id = stop.is_other_topic ? "" : before.topic_id;
+        after.vouched = calendar_now();
+        const OffsetStep step{number, stop.offset, stop.skip_to, stop.skipped, after};
         co_return AdvanceStream{stream.id, {step}, stream.version};
       }
     }

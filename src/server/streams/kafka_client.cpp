@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "server/streams/backlog_age.h"
 #include "server/streams/kafka_verifier.h"
 
 namespace chunkwise {
@@ -24,7 +23,7 @@ constexpr Duration kSightingInterval = 2s;
 constexpr Duration kAnchorInterval = 15s;
 // No topic is made anew, filled and expired between two sightings that are this close.
 constexpr Duration kUnbrokenWatch = 20s;
-constexpr Duration kSettingsLife = 5s;
+constexpr Duration kWatchInterval = 5s;
 constexpr const char* kShortLog =
     "the partition ends before the stream's offset. If its broker is only out of date, it goes on "
     "by "
@@ -83,10 +82,14 @@ struct KafkaClient::Impl {
     std::optional<Time> anchor_checked;
     bool is_at_end = false;
     bool has_events = false;
+    bool is_late = false;  // Its broker has yet to answer since it was put back.
   };
 
-  Impl(const KafkaSource& source, FetchRoom room)
-      : source(source), room(room), consumer(source, room, kFetchWait), verifier(source, room) {}
+  Impl(std::shared_ptr<TopicWatch> shared, FetchRoom room)
+      : watch(std::move(shared)),
+        room(room),
+        consumer(source, room, kFetchWait),
+        verifier(source, room) {}
 
   bool is_other_cluster(const KafkaConsumer& client) const {
     return !source.cluster_id.empty() && client.cluster_id() != source.cluster_id;
@@ -115,6 +118,7 @@ struct KafkaClient::Impl {
   void advance(const KafkaEvent& event, Claims& claims) {
     Cursor& cursor = cursors.at(event.partition);
     cursor.has_events = true;
+    cursor.is_late = false;
     cursor.is_at_end = event.kind == kEnd;
     if (event.next <= cursor.position) return;
     KafkaVerifier::Claim& claim =
@@ -134,8 +138,21 @@ struct KafkaClient::Impl {
     const int32_t partition = events.back().partition;
     consumer.stop(partition);
     if (events.back().kind != kExpired) return;
-    cursors.at(partition).backlog.note_sighting();
+    cursors.at(partition).backlog.vouch();
     tell_news_first(partition, events);
+  }
+
+  // As if nothing of the claim had been fetched, so that the other partitions need not wait for it.
+  void put_back(int32_t partition, const KafkaVerifier::Claim& claim,
+                std::vector<KafkaEvent>& events) {
+    std::erase_if(events, [&](const KafkaEvent& event) { return event.partition == partition; });
+    Cursor& cursor = cursors.at(partition);
+    cursor.position = claim.offsets.begin;
+    cursor.last = claim.anchor;
+    cursor.is_at_end = cursor.has_events = false;
+    cursor.is_late = true;
+    consumer.stop(partition);
+    consumer.start(partition, cursor.position);
   }
 
   // A broker that is down stays so for many connections, and the others' partitions must not wait
@@ -145,7 +162,7 @@ struct KafkaClient::Impl {
     for (const int32_t partition : std::set(consumer.started())) {
       const Cursor& cursor = cursors.at(partition);
       Result<bool> has_answered = capture([&] {
-        return cursor.has_events || consumer.end_of(partition) ||
+        return cursor.has_events || (!cursor.is_late && consumer.end_of(partition)) ||
                (Clock::now() >= cursor.checked + kSightingInterval &&
                 verifier.has_answered(partition, cursor.position));
       });
@@ -179,16 +196,31 @@ struct KafkaClient::Impl {
     }
   }
 
-  std::optional<KafkaEvent> objection_to(int32_t partition, int64_t from,
-                                         Result<KafkaVerifier::Verdict>& verdict) const {
+  // The id must be from after the fetch, wherever no anchor shows which log that came from.
+  std::string topic_id_for(Result<KafkaVerifier::Verdict>& verdict, Time fetched) {
+    if (!verdict) return "";
+    return watch->id_since(verdict->is_emptied ? fetched : connected);
+  }
+
+  std::optional<KafkaEvent> objection_to(int32_t partition, const KafkaVerifier::Claim& claim,
+                                         Result<KafkaVerifier::Verdict>& verdict,
+                                         const std::string& topic_id) const {
+    const int64_t from = claim.offsets.begin;
     if (!verdict) return failure(partition, verdict.error().what());
     if (is_other_cluster(verifier.consumer())) return failure(partition, kOtherCluster);
     if (const auto log = verdict->outside) return out_of_range(partition, from, *log);
     if (verdict->is_other_log) return KafkaEvent{kRewound, partition};
     std::optional<RecordFingerprint> unknown = verdict->unknown_record;
     const Cursor& cursor = cursors.at(partition);
-    const bool may_be_new =
-        verdict->has_no_past || (verdict->is_refilled && cursor.backlog.was_left_unwatched());
+    const std::string& own_id = cursor.backlog.caught_up().topic_id;
+    const bool has_ids = !topic_id.empty() && !own_id.empty();
+    if (has_ids && topic_id != own_id) {
+      return KafkaEvent{.kind = kOtherTopic,
+                        .partition = partition,
+                        .fingerprint = claim.anchor.value_or(nothing_before(from))};
+    }
+    const bool may_be_new = verdict->has_no_past ||
+                            (verdict->is_emptied && !has_ids && !cursor.backlog.is_vouched_for());
     if (may_be_new && cursor.seen < Clock::now() - kUnbrokenWatch) {
       unknown = nothing_before(from);
     }
@@ -199,13 +231,12 @@ struct KafkaClient::Impl {
   // It is from the first gap that may have held a tombstone.
   std::optional<BacklogAge::Doubt> doubt_about(int32_t partition,
                                                const KafkaVerifier::Claim& claim) {
-    const BacklogAge& backlog = cursors.at(partition).backlog;
-    if (!first_gap(claim, 0) || backlog.is_new()) return std::nullopt;
-    if (settings_asked < Clock::now() - kSettingsLife) {
-      topic_settings = consumer.topic_settings(partition);
-      settings_asked = Clock::now();
-    }
-    const auto doubt = backlog.doubt_about_gaps(topic_settings);
+    if (!first_gap(claim, 0)) return std::nullopt;
+    watch->look_at_settings(consumer, partition, 2 * kWatchInterval);
+    BacklogAge& backlog = cursors.at(partition).backlog;
+    backlog.note_settings(watch->recent_settings());
+    if (!claim.anchor) backlog.begin_first_reading();
+    const auto doubt = backlog.doubt_about_gaps(/*is_first_batch=*/!claim.anchor);
     const std::optional<Gap> gap = doubt ? first_gap(claim, doubt->from) : std::nullopt;
     if (!gap) return std::nullopt;
     return BacklogAge::Doubt{std::max(gap->offsets.begin, doubt->from), doubt->reason};
@@ -266,9 +297,14 @@ struct KafkaClient::Impl {
     };
     const Time began = Clock::now();
     std::vector<int32_t> verified;
-    for (auto& [partition, verdict] : verifier.verify(claims)) {
+    for (auto& [partition, verdict] : verifier.verify(claims, cursors.size() > 1)) {
       const KafkaVerifier::Claim& claim = claims.at(partition);
-      if (const auto objection = objection_to(partition, claim.offsets.begin, verdict)) {
+      if (verdict && verdict->is_late) {
+        put_back(partition, claim, events);
+        continue;
+      }
+      const std::string topic_id = topic_id_for(verdict, began);
+      if (const auto objection = objection_to(partition, claim, verdict, topic_id)) {
         object(*objection);
         reading.lacks_broker |= !verdict && verdict.error().code() == ErrorCode::kUnreachable;
         continue;
@@ -280,9 +316,9 @@ struct KafkaClient::Impl {
                       {.kind = kEmptied, .partition = partition, .fingerprint = anchor});
         if (claim.records.empty()) cursor.last = anchor;
       }
+      cursor.backlog.note_settings(watch->recent_settings());
       if (!claim.anchor) cursor.backlog.begin_first_reading();
-      cursor.backlog.assume(verdict->anchor_time);
-      cursor.backlog.note_sighting();
+      cursor.backlog.note_sighting(topic_id);
       tell_news_first(partition, events);
       verified.push_back(partition);
     }
@@ -293,24 +329,33 @@ struct KafkaClient::Impl {
     if (holes_sought < began - kHoleFinderLife) hole_finder.reset();
   }
 
-  KafkaSource source;
+  std::shared_ptr<TopicWatch> watch;
+  const KafkaSource& source = watch->source();
+  const Time connected = Clock::now();
   FetchRoom room;
   KafkaConsumer consumer;
   KafkaVerifier verifier;
   std::optional<KafkaConsumer> hole_finder;  // Only while there are gaps in doubt.
   Time holes_sought;
   std::map<int32_t, Cursor> cursors;
-  std::map<std::string, std::string> topic_settings;
-  Time settings_asked = Time::min();
+  int32_t watched_partition = 0;  // Whose leader `tend_watch` asks.
 };
 
-KafkaClient::KafkaClient(const KafkaSource& source, FetchRoom room)
-    : impl_(std::make_unique<Impl>(source, room)) {}
+KafkaClient::KafkaClient(std::shared_ptr<TopicWatch> watch, FetchRoom room)
+    : impl_(std::make_unique<Impl>(std::move(watch), room)) {}
 
 KafkaClient::~KafkaClient() = default;
 
 TopicShape KafkaClient::shape() {
   return impl_->consumer.shape();
+}
+
+void KafkaClient::tend_watch(const TopicShape& shape) {
+  TopicWatch& watch = *impl_->watch;
+  int32_t& partition = impl_->watched_partition;
+  if (!capture([&] { watch.look_at_settings(impl_->consumer, partition, kWatchInterval); }))
+    partition = (partition + 1) % std::max(1, shape.partitions);
+  watch.id_since(std::max(impl_->connected, Clock::now() - kWatchInterval));
 }
 
 TopicSurvey KafkaClient::survey(const ChooseOffsets& choose) {
@@ -319,9 +364,12 @@ TopicSurvey KafkaClient::survey(const ChooseOffsets& choose) {
   std::iota(partitions.begin(), partitions.end(), 0);
   if (impl_->is_other_cluster(impl_->consumer))
     throw Error(ErrorCode::kUnavailable, "{}", kOtherCluster);
+  if (choose) tend_watch(topic);
   OffsetSpans spans = impl_->consumer.bounds(partitions);
   TopicSurvey survey{impl_->consumer.cluster_id(), topic, spans};
   if (!choose) return survey;
+  survey.topic_id = impl_->watch->id_since(impl_->connected);
+  survey.settings = impl_->watch->recent_settings();
   survey.offsets = choose(spans);
   for (auto& [partition, span] : spans) {
     span.end = survey.offsets.at(partition);
@@ -333,14 +381,9 @@ TopicSurvey KafkaClient::survey(const ChooseOffsets& choose) {
 void KafkaClient::start(const StreamInfo& stream, int32_t partition, Time seen) {
   Impl::Cursor cursor{.position = stream.offset_of(partition), .seen = seen};
   if (stream.last_records.contains(partition)) cursor.last = stream.last_records.at(partition);
-  if (stream.caught_up.contains(partition)) {
-    cursor.backlog = BacklogAge(stream.caught_up.at(partition));
-  } else if (cursor.position == 0) {  // The topic has gained it, or the stream is of 0.4.
-    cursor.backlog = BacklogAge::undated();
-  } else {  // Its anchor will date it, but none of its backlog is known to be from before the
-            // stream.
-    cursor.backlog = BacklogAge(CatchUp{.first_end = cursor.position});
-  }
+  // The log has none if the topic has gained the partition, or the stream is of 0.4.
+  cursor.backlog = stream.caught_up.contains(partition) ? BacklogAge(stream.caught_up.at(partition))
+                                                        : BacklogAge::undated(cursor.position);
   impl_->consumer.start(partition, cursor.position);
   impl_->cursors[partition] = cursor;
 }

@@ -7,20 +7,22 @@
 
 #include "io/clock.h"
 #include "server/streams/topic_survey.h"
+#include "server/streams/topic_watch.h"
 
 namespace chunkwise {
 
 struct KafkaEvent {
   enum class Kind : uint8_t {
     kRecord,
-    kEnd,       // There are no more records before `next`, whatever the gap.
-    kExpired,   // The broker no longer has the offsets before `next`.
-    kEmptied,   // The records that were read have all expired. Only the anchor changes.
-    kRewound,   // The partition has another record in place of one that was read.
-    kUnproven,  // Nothing shows that its earlier records are, or were, those that were read.
-    kOldGap,    // The gap before `next` may have held tombstones that compaction has removed.
-    kCaughtUp,  // The earlier events are all that the partition had at `caught_up`.
-    kFailure,   // Records may have been passed over, so no later event counts.
+    kEnd,         // There are no more records before `next`, whatever the gap.
+    kExpired,     // The broker no longer has the offsets before `next`.
+    kEmptied,     // The records that were read have all expired. Only the anchor changes.
+    kRewound,     // The partition has another record in place of one that was read.
+    kUnproven,    // Nothing shows that its earlier records are, or were, those that were read.
+    kOtherTopic,  // The topic has another id than the one that was read.
+    kOldGap,      // The gap before `next` may have held tombstones that compaction has removed.
+    kCaughtUp,    // The earlier events are all that the partition had at `caught_up`.
+    kFailure,     // Records may have been passed over, so no later event counts.
   };
 
   Kind kind = Kind::kRecord;
@@ -52,12 +54,14 @@ struct KafkaReading {
 class KafkaClient {
  public:
   // Throws kInvalidInput for a bad property.
-  KafkaClient(const KafkaSource& source, FetchRoom room);
+  KafkaClient(std::shared_ptr<TopicWatch> watch, FetchRoom room);
   ~KafkaClient();
 
   // These two throw after seconds of silence. Brokers of another cluster fail the survey.
   TopicShape shape();
   TopicSurvey survey(const ChooseOffsets& choose);
+  // Keeps the watch up to date, so that `read` seldom has to. Call it every few seconds.
+  void tend_watch(const TopicShape& shape);
 
   // At the stream's offset. `seen` is the time of the last sighting.
   void start(const StreamInfo& stream, int32_t partition, Time seen);

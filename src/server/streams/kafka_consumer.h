@@ -57,7 +57,9 @@ class KafkaConsumer {
   // By a slow link or a quota, at this moment.
   bool is_held_up() const { return is_receiving() || traffic_.has_fetched_within(0s); }
   // An answer may be late because the link is slow, or aborted records are being passed over.
-  bool is_busy() const { return is_receiving() || traffic_.has_fetched_within(kAnswerTime); }
+  bool is_busy(Duration lately = kAnswerTime) const {
+    return is_receiving() || traffic_.has_fetched_within(lately);
+  }
 
  private:
   static void note_error(rd_kafka_t* client, int code, const char* reason, void* self);

@@ -10,6 +10,8 @@ namespace {
 
 // The fetch that librdkafka sends ahead holds up the next reading for this long.
 constexpr Duration kFetchWait = 5ms;
+constexpr Duration kLeastPatience = 500ms;
+constexpr int kPatiencePerWait = 4;
 constexpr int64_t kFirstStepBack = 16;
 constexpr int64_t kLongestStepBack = 1 << 16;
 
@@ -29,13 +31,13 @@ KafkaVerifier::KafkaVerifier(const KafkaSource& source, FetchRoom room)
     : consumer_(source, room, kFetchWait) {}
 
 std::map<int32_t, Result<KafkaVerifier::Verdict>> KafkaVerifier::verify(
-    const std::map<int32_t, Claim>& claims) {
+    const std::map<int32_t, Claim>& claims, bool is_in_haste) {
   OffsetSpans spans;
   for (const auto& [partition, claim] : claims) {
     spans[partition] = with_anchor(claim);
   }
   std::map<int32_t, Result<Verdict>> verdicts;
-  for (auto& each : read(spans)) {
+  for (auto& each : read(spans, is_in_haste ? patience() : KafkaConsumer::kAnswerTime)) {
     const int32_t partition = each.first;
     const auto verdict = [&] {
       return judge(partition, claims.at(partition), std::move(each.second));
@@ -45,8 +47,14 @@ std::map<int32_t, Result<KafkaVerifier::Verdict>> KafkaVerifier::verify(
   return verdicts;
 }
 
+Duration KafkaVerifier::patience() const {
+  return std::clamp<Duration>(kPatiencePerWait * longest_wait_.value_or(KafkaConsumer::kAnswerTime),
+                              kLeastPatience, KafkaConsumer::kAnswerTime);
+}
+
 KafkaVerifier::Verdict KafkaVerifier::judge(int32_t partition, const Claim& claim,
                                             Reading reading) {
+  if (reading.is_late) return {.is_late = true};
   const auto bounds = [&] { return consumer_.bounds({partition}).at(partition); };
   OffsetSpan span = with_anchor(claim);
   if (reading.is_out_of_range) {  // The anchor may have expired.
@@ -62,17 +70,17 @@ KafkaVerifier::Verdict KafkaVerifier::judge(int32_t partition, const Claim& clai
   if (!std::ranges::equal(rest, claim.records)) {
     throw Error(ErrorCode::kUnavailable, "its records changed while they were being read");
   }
-  if (has_anchor) return {.anchor_time = reading.first_time};
-  if (!claim.checks_past) return {};
+  if (has_anchor || !claim.checks_past) return {};
   const OffsetSpan log = span.begin == 0 ? OffsetSpan{} : bounds();
   const auto earlier = last_records({{partition, {log.begin, span.begin}}});
   if (!earlier.empty()) return {.unknown_record = earlier.at(partition)};
   return {.has_no_past = claim.anchor && claim.anchor != nothing_before(claim.anchor->offset),
-          .is_refilled = log.begin > 0 && log.end > claim.offsets.begin};
+          .is_emptied = log.begin > 0};
 }
 
 bool KafkaVerifier::has_answered(int32_t partition, int64_t offset) {
-  if (answered_.contains(partition) || consumer_.end_of(partition)) {
+  if (answered_.contains(partition) ||
+      (!late_.contains(partition) && consumer_.end_of(partition))) {
     consumer_.stop(partition);
     return true;
   }
@@ -103,15 +111,22 @@ std::map<int32_t, RecordFingerprint> KafkaVerifier::last_records(OffsetSpans spa
   }
 }
 
+void KafkaVerifier::note_answer(int32_t partition) {
+  answered_.insert(partition);
+  // Its broker was only slow, and must not be given up on each time.
+  if (late_.erase(partition) > 0) longest_wait_ = patience();
+}
+
 // Partitions are started afresh, so nothing that it gives was fetched before the call.
-std::map<int32_t, KafkaVerifier::Reading> KafkaVerifier::read(const OffsetSpans& spans) {
-  const auto note_answer = [&](const rd_kafka_message_t& message) {
-    answered_.insert(message.partition);
+std::map<int32_t, KafkaVerifier::Reading> KafkaVerifier::read(const OffsetSpans& spans,
+                                                              Duration patience) {
+  const auto end_hail = [&](const rd_kafka_message_t& message) {
+    note_answer(message.partition);
     consumer_.stop(message.partition);
   };
   // This also drops what was fetched ahead, which would count against the queue's size.
   while (const KafkaConsumer::Message message = consumer_.next(0s)) {
-    note_answer(*message);
+    end_hail(*message);
   }
   std::set<int32_t> awaited;
   const absl::Cleanup stop = [&] {
@@ -125,19 +140,20 @@ std::map<int32_t, KafkaVerifier::Reading> KafkaVerifier::read(const OffsetSpans&
     awaited.insert(partition);
   }
   std::map<int32_t, Reading> readings;
-  while (!awaited.empty()) {
-    const KafkaConsumer::Message message = consumer_.next(KafkaConsumer::kAnswerTime);
-    if (!message && !consumer_.is_busy()) break;
+  for (Time since = std::chrono::steady_clock::now(); !awaited.empty();) {
+    const KafkaConsumer::Message message = consumer_.next(patience);
+    if (!message && !consumer_.is_busy(patience)) break;
     if (!message) continue;
     if (!awaited.contains(message->partition)) {
-      note_answer(*message);
+      end_hail(*message);
       continue;
     }
+    const Time now = std::chrono::steady_clock::now();
+    longest_wait_ = std::max<Duration>(longest_wait_.value_or(0s), now - std::exchange(since, now));
+    note_answer(message->partition);
     Reading& reading = readings[message->partition];
     const int64_t end = spans.at(message->partition).end;
     if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
-      if (reading.records.empty())
-        reading.first_time = rd_kafka_message_timestamp(message.get(), nullptr);
       if (message->offset < end) reading.records.push_back(fingerprint_of(*message));
       if (message->offset + 1 < end) continue;
     } else if (message->err != RD_KAFKA_RESP_ERR__PARTITION_EOF || message->offset < end) {
@@ -151,6 +167,10 @@ std::map<int32_t, KafkaVerifier::Reading> KafkaVerifier::read(const OffsetSpans&
   }
   for (const int32_t partition : awaited) {
     readings[partition].failure = silence_error(consumer_);
+    if (patience == KafkaConsumer::kAnswerTime) continue;
+    readings[partition].is_late = true;
+    answered_.erase(partition);
+    late_.insert(partition);
   }
   return readings;
 }

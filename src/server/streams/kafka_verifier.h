@@ -36,9 +36,9 @@ class KafkaVerifier {
     // It lacks the anchor and every earlier record, so nothing in it shows which log it is.
     bool has_no_past = false;
     // It begins above 0 and has no earlier record, whether or not the anchor was one.
-    // And it has grown: one that ends just where it did is far more likely idle than new.
-    bool is_refilled = false;
-    int64_t anchor_time = 0;  // Its timestamp, if it was found.
+    bool is_emptied = false;
+    // Its broker is slower than it has been, so nothing is known. See `has_answered`.
+    bool is_late = false;
   };
 
   KafkaVerifier(const KafkaSource& source, FetchRoom room);
@@ -46,9 +46,11 @@ class KafkaVerifier {
   const KafkaConsumer& consumer() const { return consumer_; }
 
   // A partition gets an error if it should be fetched again: kUnreachable if its broker is silent.
-  std::map<int32_t, Result<Verdict>> verify(const std::map<int32_t, Claim>& claims);
-  // Whether the partition's broker has ever answered a fetch. It sends one if need be, and alone
-  // does not wait: a later call tells, or throws that error.
+  // With `is_in_haste`, it waits for a broker only a few times as long as it has had to so far.
+  std::map<int32_t, Result<Verdict>> verify(const std::map<int32_t, Claim>& claims,
+                                            bool is_in_haste);
+  // Whether the partition's broker has answered a fetch, since it was last late. It sends one if
+  // need be, and alone does not wait: a later call tells, or throws that error.
   bool has_answered(int32_t partition, int64_t offset);
   // The last record in each span that has one. Throws such errors.
   std::map<int32_t, RecordFingerprint> last_records(OffsetSpans spans);
@@ -56,21 +58,26 @@ class KafkaVerifier {
  private:
   struct Reading {
     std::vector<RecordFingerprint> records;
-    int64_t first_time = 0;
     std::optional<Error> failure;
     bool is_out_of_range = false;
+    bool is_late = false;
 
     // Throws its failure.
     const std::vector<RecordFingerprint>& whole() const;
   };
 
-  std::map<int32_t, Reading> read(const OffsetSpans& spans);
+  std::map<int32_t, Reading> read(const OffsetSpans& spans,
+                                  Duration patience = KafkaConsumer::kAnswerTime);
+  void note_answer(int32_t partition);
+  Duration patience() const;
   Verdict judge(int32_t partition, const Claim& claim, Reading reading);
 
   KafkaConsumer consumer_;
   // When `has_answered` started each partition, and those of them that have given a message.
   std::map<int32_t, Time> hailed_;
   std::set<int32_t> answered_;
+  std::set<int32_t> late_;
+  std::optional<Duration> longest_wait_;  // For a message that did come.
 };
 
 }  // namespace chunkwise

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "server/streams/kafka_consumer.h"
+#include "server/streams/rejected_bytes.h"
 #include "server/streams/stream_batch.h"
 
 namespace chunkwise {
@@ -14,9 +15,14 @@ constexpr size_t kBytesPerMessage = 64;
 
 using Contents = std::pair<Field, Field>;  // A message's key and value.
 
-Field kept_part(const void* bytes, size_t size) {
-  if (bytes == nullptr) return {};
-  return std::string_view(static_cast<const char*>(bytes), std::min(size, kMostRejectedBytes));
+// Whether it is what a stream keeps of those bytes, with or without these ignored members.
+bool is_kept_of(const Field& kept, const void* bytes, size_t size,
+                std::span<const std::string> ignored) {
+  if (bytes == nullptr) return kept == Field();
+  const auto again =
+      rejected_bytes(std::string_view(static_cast<const char*>(bytes), size), ignored);
+  if (kept == (again ? Field(std::string_view(*again)) : Field())) return true;
+  return !ignored.empty() && is_kept_of(kept, bytes, size, {});
 }
 
 std::map<int64_t, std::map<int64_t, Contents>> by_partition_and_offset(const RecordBatch& rejects) {
@@ -71,9 +77,10 @@ bool would_keep_rejects(const StreamInfo& stream, const RecordBatch& rejects, Fe
     own.erase(own.begin(), own.lower_bound(message->offset));
     if (is_end && !own.empty()) return false;
     if (const auto reject = own.extract(message->offset)) {
-      const Contents found(kept_part(message->key, message->key_len),
-                           kept_part(message->payload, message->len));
-      if (found != reject.mapped()) return false;
+      const auto& [key, value] = reject.mapped();
+      if (!is_kept_of(key, message->key, message->key_len, stream.ignored) ||
+          !is_kept_of(value, message->payload, message->len, stream.ignored))
+        return false;
       passed = 0;
     }
     if (!own.empty() && passed < kBytesBeforeSeek) continue;

@@ -15,13 +15,6 @@ constexpr int kMostMissedCalls = 3;
 // Of all streams together, since the leader calls each.
 constexpr size_t kMostReaders = 64;
 
-uint64_t digest_of_settings(StreamInfo stream) {
-  stream.offsets.clear();
-  stream.last_records.clear();
-  stream.caught_up.clear();
-  return checksum(encode(stream));
-}
-
 }  // namespace
 
 StreamAssigner::StreamAssigner(Env& env, StoreNode& store)
@@ -73,7 +66,7 @@ Task<> StreamAssigner::assign_forever() {
       Assignment& assignment = assignments_[id];
       if (has_led && assignment.readers.empty()) assignment.added = env_.now();
       assign(stream, assignment);
-      const uint64_t settings = digest_of_settings(stream);
+      const uint64_t settings = checksum(encode(stream.without_progress()));
       for (int32_t partition = 0; partition < std::ssize(assignment.readers); ++partition) {
         StreamShare& share = orders[assignment.readers[partition]].shares[id];
         share.settings = settings;

@@ -5,6 +5,7 @@
 #include "io/task.h"
 #include "server/api/json.h"
 #include "server/api/json_records.h"
+#include "server/streams/rejected_bytes.h"
 
 namespace chunkwise {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 using enum KafkaEvent::Kind;
 
 constexpr size_t kMostReasonBytes = 500;
+// The log has a note of each until its batch has committed.
+constexpr size_t kMostRejects = 4096;
 
 char first_of(std::string_view json) {
   json = without_byte_order_mark(json);
@@ -27,6 +30,12 @@ std::string unproven_reason(int64_t offset) {
       "anew, remove the stream, and add it again with --from",
       offset);
 }
+
+constexpr const char* kOtherTopicReason =
+    "the topic has another id than the one that was read, so it was made anew. Remove the stream, "
+    "and add it again with --from. If it has the same records at the same offsets, `stream skip` "
+    "at "
+    "the stream's offset goes on, and leaves out nothing";
 
 std::string old_gap_reason(int64_t offset, const KafkaEvent& gap) {
   return fmt::format(
@@ -109,8 +118,11 @@ class BatchMaker {
   BatchMaker(const StreamRules& rules, const std::map<int32_t, int64_t>& before, bool tries_each)
       : rules_(rules), before_(before), positions_(before), tries_each_(tries_each) {}
 
-  StreamBatch make(std::span<const KafkaEvent> events) {
-    for (const KafkaEvent& event : events) {
+  // The batch, and how many of the events it is of.
+  std::pair<StreamBatch, size_t> make(std::span<const KafkaEvent> events) {
+    size_t taken = 0;
+    while (taken < events.size() && rejects_.size < kMostRejects) {
+      const KafkaEvent& event = events[taken++];
       if (positions_.contains(event.partition) && !batch_.stops.contains(event.partition))
         take(event);
     }
@@ -126,7 +138,7 @@ class BatchMaker {
       }
       batch_.sound.insert(partition);
     }
-    return std::move(batch_);
+    return {std::move(batch_), taken};
   }
 
  private:
@@ -140,6 +152,14 @@ class BatchMaker {
     if (event.kind == kUnproven) {
       batch_.stops[event.partition] = {unproven_reason(position), position, position,
                                        event.fingerprint};
+      return;
+    }
+    if (event.kind == kOtherTopic) {
+      batch_.stops[event.partition] = {.reason = kOtherTopicReason,
+                                       .offset = position,
+                                       .skip_to = position,
+                                       .skipped = event.fingerprint,
+                                       .is_other_topic = true};
       return;
     }
     if (event.kind == kOldGap) {
@@ -181,20 +201,30 @@ class BatchMaker {
 
   void reject(const KafkaEvent& event, const std::string& cause) {
     // It may quote bytes that are not UTF-8.
-    const std::string reason = parse_json(to_text(cause.substr(0, kMostReasonBytes)));
+    std::string reason = parse_json(to_text(cause.substr(0, kMostReasonBytes)));
     int64_t& position = positions_.at(event.partition);
     if (!rules_.has_rejects) {
       batch_.stops[event.partition] = {reason, position, event.next, event.fingerprint};
       return;
     }
     last_taken_[event.partition] = &event;
-    const auto start_of = [](const std::optional<Bytes>& bytes) {
-      return bytes ? Field(std::string_view(*bytes).substr(0, kMostRejectedBytes)) : Field();
+    const int64_t offset = std::exchange(position, event.next);
+    const auto written = rules_.rejected.find(event.partition);
+    if (written != rules_.rejected.end() && written->second.contains(event.fingerprint)) return;
+    batch_.rejected[event.partition].insert(event.fingerprint);
+    const std::optional<Bytes> key = rejected_bytes(event.key, rules_.ignored);
+    const std::optional<Bytes> value = rejected_bytes(event.value, rules_.ignored);
+    if (event.value && !value) reason += ". Its value is not kept, as it may hold ignored members";
+    const auto field_of = [](const std::optional<Bytes>& bytes) {
+      return bytes ? Field(std::string_view(*bytes)) : Field();
     };
-    const Field fields[] = {std::string_view(rules_.table), std::string_view(rules_.topic),
-                            int64_t{event.partition},       std::exchange(position, event.next),
-                            std::string_view(reason),       start_of(event.key),
-                            start_of(event.value)};
+    const Field fields[] = {std::string_view(rules_.table),
+                            std::string_view(rules_.topic),
+                            int64_t{event.partition},
+                            offset,
+                            std::string_view(reason),
+                            field_of(key),
+                            field_of(value)};
     for (ColumnData& column : rejects_.columns) {
       column.append(fields[column.index]);
     }
@@ -233,12 +263,12 @@ std::string rewound_reason() {
          "with --from";
 }
 
-StreamBatch make_stream_batch(const StreamRules& rules, const KafkaReading& reading,
+StreamBatch make_stream_batch(const StreamRules& rules, KafkaReading& reading,
                               std::map<int32_t, int64_t>& positions) {
-  const std::span events(reading.events);
-  Result<StreamBatch> quick =
-      capture([&] { return BatchMaker(rules, positions, false).make(events); });
-  StreamBatch batch = quick ? quick.take() : BatchMaker(rules, positions, true).make(events);
+  std::vector<KafkaEvent>& events = reading.events;
+  auto quick = capture([&] { return BatchMaker(rules, positions, false).make(events); });
+  auto [batch, taken] = quick ? quick.take() : BatchMaker(rules, positions, true).make(events);
+  events.erase(events.begin(), events.begin() + static_cast<ptrdiff_t>(taken));
   batch.sightings = reading.sightings;
   batch.lacks_broker = reading.lacks_broker;
   batch.may_be_passing_over = reading.may_be_passing_over;
@@ -246,7 +276,7 @@ StreamBatch make_stream_batch(const StreamRules& rules, const KafkaReading& read
     positions[step.partition] = step.to;
   }
   std::erase_if(positions, [&](const auto& each) { return batch.stops.contains(each.first); });
-  return batch;
+  return std::move(batch);
 }
 
 }  // namespace chunkwise

@@ -9,9 +9,6 @@
 
 namespace chunkwise {
 
-// A reject has this much of a message's key, and of its value.
-inline constexpr size_t kMostRejectedBytes = 1 << 20;
-
 struct StreamRules {
   std::string table;
   Schema schema;
@@ -19,12 +16,14 @@ struct StreamRules {
   std::vector<std::string> ignored;
   bool has_rejects = false;
   size_t most_record_bytes = 0;
+  std::map<int32_t, std::set<RecordFingerprint>> rejected;  // As in StreamInfo.
 };
 
 struct StreamBatch {
   WriteBatch records;
   uint64_t count = 0;  // Of the records and tombstones in it.
   WriteBatch rejects;
+  std::map<int32_t, std::set<RecordFingerprint>> rejected;  // The records that those are of.
   std::vector<OffsetStep> steps;
   std::map<int32_t, PartitionStop> stops;
   std::set<int32_t> sound;  // The partitions that have moved on, or are at their end.
@@ -38,8 +37,8 @@ Schema rejects_schema();
 std::string rewound_reason();
 
 // Moves `positions` on, and takes the partitions that stop out of it. Events of partitions that it
-// lacks do not count.
-StreamBatch make_stream_batch(const StreamRules& rules, const KafkaReading& reading,
+// lacks do not count. If they have many rejects, it leaves the later events in `reading`.
+StreamBatch make_stream_batch(const StreamRules& rules, KafkaReading& reading,
                               std::map<int32_t, int64_t>& positions);
 
 }  // namespace chunkwise

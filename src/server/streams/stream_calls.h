@@ -17,9 +17,10 @@ struct PartitionStop {
   int64_t skip_to = 0;
   std::optional<RecordFingerprint> skipped;  // None if skipping would not help.
   bool may_lack_deletes = false;             // Skipping accepts that for all the gaps so far.
+  bool is_other_topic = false;               // Skipping accepts the topic's new id.
 
   bool operator==(const PartitionStop&) const = default;
-  CW_FIELDS(reason, offset, skip_to, skipped, may_lack_deletes)
+  CW_FIELDS(reason, offset, skip_to, skipped, may_lack_deletes, is_other_topic)
 };
 
 struct PartitionReport {

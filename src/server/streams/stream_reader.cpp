@@ -27,13 +27,14 @@ constexpr uint64_t kBytesPerBroker = 320 << 10;
 // One pool thread at a time reads from it.
 struct StreamReader::Connection {
   // Closing takes time, and the node's thread may be the last to let go.
-  static std::shared_ptr<Connection> open(const StreamInfo& stream, StreamRules rules,
+  static std::shared_ptr<Connection> open(const StreamInfo& stream,
+                                          std::shared_ptr<TopicWatch> watch, StreamRules rules,
                                           std::map<int32_t, int64_t> positions,
                                           std::map<int32_t, PartitionSighting> sightings,
                                           uint64_t queue_bytes) {
     const FetchRoom room{queue_bytes, std::max<size_t>(1, positions.size())};
     std::shared_ptr<Connection> connection(
-        new Connection{{stream.source, room}, std::move(rules), std::move(positions)},
+        new Connection{{std::move(watch), room}, std::move(rules), std::move(positions)},
         [](Connection* closed) { std::thread([closed] { delete closed; }).detach(); });
     for (const auto& [partition, offset] : connection->positions) {
       connection->client.start(stream, partition, sightings[partition].at);
@@ -44,7 +45,8 @@ struct StreamReader::Connection {
   StreamBatch read(size_t most_bytes) {
     const size_t most =
         std::max<size_t>(1, most_records(rules.schema) * most_bytes / kMaxWriteBytes);
-    StreamBatch batch = make_stream_batch(rules, client.read(most, most_bytes), positions);
+    if (reading.events.empty()) reading = client.read(most, most_bytes);
+    StreamBatch batch = make_stream_batch(rules, reading, positions);
     for (const auto& [partition, stop] : batch.stops) {
       client.stop(partition);
     }
@@ -54,6 +56,7 @@ struct StreamReader::Connection {
   KafkaClient client;
   StreamRules rules;
   std::map<int32_t, int64_t> positions;
+  KafkaReading reading;  // What is left of the last one.
 };
 
 StreamReader::StreamReader(Host& host, StreamId stream, StreamShare share)
@@ -119,15 +122,23 @@ Task<> StreamReader::read_forever() {
   }
 }
 
+Task<std::pair<StreamInfo, Epoch>> StreamReader::ask_log() {
+  StoreNode& store = host_.store;
+  const LogReply reply =
+      co_await store.log().query(encode(Question(AskStreams{})), host_.env.now() + kTimeout);
+  co_await store.client().reach(reply.stamp.epoch, host_.env.now() + kTimeout);
+  auto streams = decode<AskStreams::Answer>(reply.bytes);
+  if (!streams.contains(id_)) throw stream_overtaken_error();
+  co_return std::pair(std::move(streams.at(id_)), reply.stamp.epoch);
+}
+
 Task<> StreamReader::read_until_outdated() {
   Env& env = host_.env;
   StoreNode& store = host_.store;
-  const LogReply reply =
-      co_await store.log().query(encode(Question(AskStreams{})), env.now() + kTimeout);
-  co_await store.client().reach(reply.stamp.epoch, env.now() + kTimeout);
-  const auto streams = decode<AskStreams::Answer>(reply.bytes);
-  if (!streams.contains(id_)) throw stream_overtaken_error();
-  const StreamInfo& stream = streams.at(id_);
+  StreamInfo stream;
+  std::tie(stream, connected_at_) = co_await ask_log();
+  if (!watch_ || watch_->source() != stream.source)
+    watch_ = std::make_shared<TopicWatch>(stream.source);
   const TableInfo table = co_await store.client().find_table(stream.table, env.now() + kTimeout);
   const auto has_same_columns = [&] {
     const TableInfo* current = store.view().layout().table(table.id);
@@ -135,7 +146,7 @@ Task<> StreamReader::read_until_outdated() {
   };
 
   std::map<int32_t, int64_t> positions;
-  offsets_read_at_ = reply.stamp.epoch;
+  offsets_read_at_ = connected_at_;
   for (auto& [partition, offset] : share_.offsets) {
     offset = stream.offset_of(partition);
     if (offset < kRewoundMark) {
@@ -166,11 +177,14 @@ Task<> StreamReader::read_until_outdated() {
                           stream.source.topic,
                           stream.ignored,
                           static_cast<bool>(stream.rejects),
-                          std::min(memory / 64, kMaxWriteBytes / 2)};
+                          std::min(memory / 64, kMaxWriteBytes / 2),
+                          std::exchange(stream.rejected, {})};
   const std::map<int32_t, PartitionSighting> sightings = sightings_;
   lacks_broker_ = false;
-  Result<std::shared_ptr<Connection>> opened = co_await attempt(host_.threads.run(
-      [=] { return Connection::open(stream, rules, positions, sightings, queue_bytes); }));
+  Result<std::shared_ptr<Connection>> opened =
+      co_await attempt(host_.threads.run([=, watch = watch_] {
+        return Connection::open(stream, watch, rules, positions, sightings, queue_bytes);
+      }));
   if (!opened) broker_trouble_ = opened.error().what();
   const std::shared_ptr<Connection> connection = opened.take();
   TaskGroup watch;
@@ -208,6 +222,10 @@ Task<> StreamReader::watch_topic(std::shared_ptr<Connection> connection,
       room.resize(memory_for(shape->brokers));
     }
     broker_trouble_ = shape ? "" : shape.error().what();
+    if (shape) {
+      co_await host_.threads.run(
+          [connection, known = *shape] { connection->client.tend_watch(known); });
+    }
     co_await host_.env.sleep(kTopicCheckInterval);
   }
 }
@@ -229,36 +247,62 @@ void StreamReader::note_news(const StreamBatch& batch, std::string_view topic) {
   }
 }
 
-// Rejects come first. They are keyed by their offsets, so it does no harm to write them again.
+// A write has one table, so rejects come first, and the log notes whose they are.
 Task<> StreamReader::commit(StreamInfo stream, StreamBatch batch) {
   const AdvanceStream advance{id_, batch.steps, stream.version};
   AdvanceStream in_place{id_, {}, stream.version};
   for (const OffsetStep& step : batch.steps) {
-    in_place.steps.push_back({step.partition, step.from, step.from});
+    in_place.steps.push_back(
+        {step.partition, step.from, step.from, {}, {}, std::move(batch.rejected[step.partition])});
     share_.offsets[step.partition] = step.to;
   }
-  if (!batch.rejects.empty())
-    co_await write(stream.rejects, std::move(batch.rejects), std::move(in_place));
-  if (!batch.steps.empty()) co_await write(stream.table, std::move(batch.records), advance);
+  // Another reader's rejects move no offset, so no later look at the offsets speaks for them.
+  if (Epoch read_at = connected_at_; !batch.rejects.empty())
+    co_await write(stream.rejects, std::move(batch.rejects), std::move(in_place), read_at);
+  if (!batch.steps.empty())
+    co_await write(stream.table, std::move(batch.records), advance, offsets_read_at_);
   host_.records += batch.count;
   if (!batch.sound.empty()) write_trouble_.clear();
 }
 
-Task<> StreamReader::write(TableId table, WriteBatch batch, AdvanceStream advance) {
+// Whether nobody else has taken any of what this reader has fetched, or will.
+bool StreamReader::is_next(const StreamInfo& stream, const AdvanceStream& advance) const {
+  return can_advance(stream, advance) && std::ranges::all_of(share_.offsets, [&](const auto& own) {
+           return stream.offset_of(own.first) <= own.second;
+         });
+}
+
+// After a purge, its records are stored only once the log has shown that they were not taken
+// before.
+Task<> StreamReader::write(TableId table, WriteBatch batch, AdvanceStream advance,
+                           Epoch& offsets_read_at) {
   StoreNode& store = host_.store;
   const Time deadline = host_.env.now() + kTimeout;
   if (batch.empty()) {
     co_await store.client().submit(advance, deadline);
     co_return;
   }
-  ++last_batch_.sequence;
-  last_batch_.first_tried_after = store.client().new_attempt().first_tried_after;
-  co_await store.write({.table = table,
-                        .id = last_batch_,
-                        .batch = std::move(batch),
-                        .advance = advance,
-                        .offsets_read_at = offsets_read_at_},
-                       deadline);
+  const auto is_purged = [&] {
+    const TableInfo* known = store.view().layout().table(table);
+    return known != nullptr && known->last_purge.epoch > offsets_read_at;
+  };
+  while (true) {
+    if (is_purged()) {
+      const std::pair<StreamInfo, Epoch> now = co_await ask_log();
+      if (!is_next(now.first, advance)) throw stream_overtaken_error();
+      offsets_read_at = now.second;
+    }
+    ++last_batch_.sequence;
+    last_batch_.first_tried_after = store.client().new_attempt().first_tried_after;
+    Result<Epoch> written = co_await attempt(store.write({.table = table,
+                                                          .id = last_batch_,
+                                                          .batch = batch,
+                                                          .advance = advance,
+                                                          .offsets_read_at = offsets_read_at},
+                                                         deadline));
+    if (written) co_return;
+    if (written.error().code() != ErrorCode::kStale || !is_purged()) written.take();
+  }
 }
 
 }  // namespace chunkwise

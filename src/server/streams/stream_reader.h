@@ -38,12 +38,16 @@ class StreamReader {
   Task<> watch_topic(std::shared_ptr<Connection> connection, MemoryBudget::Reservation room);
   void note_news(const StreamBatch& batch, std::string_view topic);
   Task<> commit(StreamInfo stream, StreamBatch batch);
-  Task<> write(TableId table, WriteBatch batch, AdvanceStream advance);
+  Task<> write(TableId table, WriteBatch batch, AdvanceStream advance, Epoch& offsets_read_at);
+  Task<std::pair<StreamInfo, Epoch>> ask_log();
+  bool is_next(const StreamInfo& stream, const AdvanceStream& advance) const;
 
   Host& host_;
   StreamId id_;
   StreamShare share_;      // With the offsets that it has committed, or is committing.
-  Epoch offsets_read_at_;  // When it last had them from the log.
+  Epoch connected_at_;     // When it had them, and the rejects that are written, from the log.
+  Epoch offsets_read_at_;  // When the log last showed that nobody else has moved them.
+  std::shared_ptr<TopicWatch> watch_;
   BatchId last_batch_;
   std::optional<TopicShape> shape_;
   std::map<int32_t, PartitionSighting> sightings_;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/streams/old_rejects.h"
+#include "server/streams/secret_sweeper.h"
 #include "server/streams/stream_assigner.h"
 #include "server/streams/stream_reader.h"
 
@@ -25,6 +26,7 @@ struct StreamService::Parts {
         service(env.rpc()) {
     service.serve<ReadStreams>([this](const ReadStreams& order) { return follow(order); });
     tasks.spawn(stop_when_forgotten());
+    tasks.spawn(sweep_secrets_forever(env, store));
   }
 
   ReadStreams::Reply follow(const ReadStreams& order) {
@@ -67,7 +69,7 @@ StreamService::~StreamService() = default;
 Task<TopicSurvey> StreamService::survey(KafkaSource source, ChooseOffsets choose) {
   auto found = co_await attempt(
       parts_->threads.run([source = std::move(source), choose = std::move(choose)] {
-        return KafkaClient(source, kSurveyRoom).survey(choose);
+        return KafkaClient(std::make_shared<TopicWatch>(source), kSurveyRoom).survey(choose);
       }));
   if (!found) throw Error(ErrorCode::kInvalidInput, "{}", found.error().what());
   co_return found.take();

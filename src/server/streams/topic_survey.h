@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "cluster/stream_info.h"
+#include "server/streams/backlog_age.h"
 
 namespace chunkwise {
 
@@ -34,6 +34,8 @@ struct TopicSurvey {
   // As in StreamInfo, if offsets were chosen.
   std::map<int32_t, int64_t> offsets;
   std::map<int32_t, RecordFingerprint> last_records;
+  std::string topic_id;
+  std::vector<TombstoneSettings> settings;
 };
 
 }  // namespace chunkwise
