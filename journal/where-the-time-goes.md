@@ -10,6 +10,7 @@ At the full size, are machines busy, is it the tail, or do they wait? One machin
 1,000 machines were refused, and 500 were the most to be had. So it ran on **498 virtual machines of one core**, with 622 million records, 124,500 more a second offered, 300 users, TLS and default settings.
 Two machines of 8 cores were the clients. The build was 0.5 with the first fixes after it, before any work on speed. The plan is `bench/fleet/plans/limits.toml`, and the jobs are `batch6`, which has been read but not tuned to.
 The machines' speeds differ by up to a factor of two, and their traffic goes through tunnels that use the same core. Each figure is **one phase of 25 or 40 s**. None of 4,555 jobs and 35,442 writes failed.
+Three timed answers, of three jobs under writes, were compared with CPython's on all the records, and were exact. Each takes a core over half an hour.
 
 Nodes now keep three moments of each share: its arrival, its first piece and its answer. After a phase, the clients ask for those of some jobs that ended in its last 10 s (`bench/fleet/tails.py`), so asking costs the phase nothing.
 "Slow" below is the slowest such job of each of the 14 client processes, which is about the slowest 4%. Clocks were corrected by 6 ms in the median, and 82 at most.

@@ -203,11 +203,11 @@ def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
 
     def write(number):
         with cluster.connect() as db:
-            db.table("t", timeout=300).write([{"id": number, "data": data}], timeout=300)
+            db.table("t").write([{"id": number, "data": data}], timeout=300)
 
     with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
         list(pool.map(write, range(batches)))
-    assert [record.id for record in table.scan(["id"], timeout=300)] == list(range(batches))
+    assert [record.id for record in table.scan(["id"])] == list(range(batches))
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)
