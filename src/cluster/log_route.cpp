@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kSlack = 500ms;
 constexpr Duration kLongestFeedQueue = 10s;
+// Were all nodes to connect to a member at once, it would answer nobody for seconds.
+constexpr Duration kTimeToConnectEach = 30ms;
+constexpr Duration kConnectedFor = 2min;  // Less than the default of peer_idle_time.
 
 }  // namespace
 
@@ -78,23 +81,34 @@ std::vector<Address> LogRoute::followers() const {
   return followers;
 }
 
-// While cells are few that is the leader, and a follower finds its successor.
-std::vector<Address> LogRoute::takers_of_commands() const {
-  std::vector<Address> members = followers();
-  if (!members.empty()) return members;
-  members = members_.followers();
-  if (!log_.leader().empty()) members.insert(members.begin(), log_.leader());
-  std::erase_if(members,
-                [&](const Address& each) { return health_.state(each) >= PeerState::kSilent; });
-  members.resize(std::min<size_t>(members.size(), 2));
-  return members;
+// The member to which this node's relay would pass a command, if the way to it is open and good.
+std::optional<Address> LogRoute::short_cut() {
+  const std::vector<Address> passing = followers();
+  const Address member = passing.empty() ? log_.leader() : passing.front();
+  if (member.empty() || health_.state(member) != PeerState::kGood) return std::nullopt;
+  if (member != connected_ || env_.now() > connected_until_) {
+    if (connecting_.empty()) connecting_.spawn(connect(member));
+    return std::nullopt;
+  }
+  connected_until_ = env_.now() + kConnectedFor;
+  return member;
+}
+
+Task<> LogRoute::connect(Address member) {
+  co_await env_.sleep(
+      env_.random().between(Duration(), std::ssize(view_.layout().nodes()) * kTimeToConnectEach));
+  if (!co_await attempt(env_.rpc().call(member, raft::Locate{}, kSlack))) co_return;
+  connected_ = std::move(member);
+  connected_until_ = env_.now() + kConnectedFor;
 }
 
 Task<raft::PassedAnswer> LogRoute::send(raft::Call call, Duration hold) {
   Step step = next();
   if (step.hop == Hop::kRelay && std::holds_alternative<raft::Propose>(call.request)) {
-    if (std::vector<Address> members = takers_of_commands(); !members.empty())
-      step = {Hop::kFollower, std::move(members)};
+    if (std::optional<Address> member = short_cut()) {
+      CW_PROBE("cluster.relay_skipped");
+      step.peers.insert(step.peers.begin(), std::move(*member));
+    }
   }
   CW_PROBE("cluster.call_passed");
   if (step.hop == Hop::kFollower) CW_PROBE("cluster.call_passed_to_follower");

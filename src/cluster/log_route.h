@@ -1,7 +1,8 @@
-// A node's way to the commit log. Reads go through a relay of its cell, and from the relays of many
-// cells through one of the log's followers. Commands skip the relay, so that no write waits for it.
-// Each step joins the calls that it gets, so the leader hears from few nodes. Each has two nodes to
-// choose from and holds no state, so one that stops costs a tick. For the node's thread only.
+// A node's way to the commit log: through a relay of its cell, and from the relays of many cells
+// through one of the log's followers. A node that keeps sending commands connects to the next step
+// itself, so that its writes wait for no relay. Each step joins the calls that it gets, so the
+// leader hears from few nodes. Each has other nodes to choose from and holds no state, so one that
+// stops costs a tick. For the node's thread only.
 #pragma once
 
 #include "cluster/members/member_link.h"
@@ -40,7 +41,8 @@ class LogRoute final : public raft::Detour {
   struct PassFeed;
 
   Step next() const;
-  std::vector<Address> takers_of_commands() const;
+  std::optional<Address> short_cut();
+  Task<> connect(Address member);
   Task<std::optional<Feed>> pass_feed(PassFeed request);
 
   Env& env_;
@@ -51,8 +53,11 @@ class LogRoute final : public raft::Detour {
   PeerHealth& health_;
   const ClusterSettings& settings_;
   Address sponsor_;
+  Address connected_;
+  Time connected_until_;
   Semaphore feed_turn_{1};
   Service service_;
+  TaskGroup connecting_;
 };
 
 }  // namespace commit_log

@@ -79,7 +79,7 @@ TEST_F(SlowRelays, OneIsReplacedThoughItsCellKeepsUp) {
 
 TEST_F(SlowRelays, StayIfAllAreSlow) {
   simulator.network_faults() = {.min_delay = 100ms, .max_delay = 200ms};
-  run(30s);
+  run(5min);
   EXPECT_TRUE(node(0).view().passed_over().empty());
 }
 

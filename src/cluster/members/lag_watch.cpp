@@ -1,14 +1,18 @@
 #include "cluster/members/lag_watch.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "cluster/members/heartbeats.h"
 
 namespace chunkwise {
 namespace {
 
-// On top of three times the usual lag.
+// On top of twice the usual lag.
 constexpr Duration kToleratedLag = 300ms;
 constexpr Duration kToleratedRoundTrip = 100ms;
+// A round and its report take about so many, which counts when the whole network is slow.
+constexpr int kRoundTripsOfLag = 4;
 constexpr int kLooksToForget = 8;
 constexpr Duration kLogRemembered = 30s;
 // A new relay begins as far behind as its cell is.
@@ -20,18 +24,10 @@ constexpr Duration kLately = 30s;
 constexpr size_t kMostInCell = 4;
 constexpr Duration kPassedOverFor = 10min;
 
-// `usual` follows the median up at once and down slowly, since while epochs are rare the median is
-// nothing as soon as half have the last one.
-std::vector<NodeId> outliers(std::vector<std::pair<Duration, NodeId>> lags, Duration tolerated,
-                             Duration& usual) {
-  if (lags.empty()) return {};
-  std::ranges::sort(lags);
-  usual = std::max(lags[(lags.size() - 1) / 2].first, usual - usual / kLooksToForget);
-  std::vector<NodeId> found;
-  for (const auto& [lag, node] : lags) {
-    if (lag > tolerated + 3 * usual) found.push_back(node);
-  }
-  return found;
+// The lower one of two, and nothing of none.
+Duration median(std::vector<Duration> times) {
+  std::ranges::sort(times);
+  return times.empty() ? Duration() : times[(times.size() - 1) / 2];
 }
 
 // Those that could take the node's place, and itself.
@@ -81,10 +77,13 @@ void LagWatch::look(const Layout& layout, const std::set<NodeId>& suspects,
            now - passed_at_.try_emplace(node, now - kLately).first->second > kPassedOverFor;
   });
   std::erase_if(passed_at_, [&](const auto& each) { return !passed_over_.contains(each.first); });
+  std::erase_if(peaks_, [&](const auto& each) { return layout.node(each.first) == nullptr; });
 
+  const auto times = std::views::values(round_trips);
+  const Duration tolerated =
+      kToleratedLag + kRoundTripsOfLag * median({times.begin(), times.end()});
   std::set<NodeId> late;
-  for (const NodeId relay :
-       outliers(lags_of_relays(layout, suspects, now), kToleratedLag, usual_lag_)) {
+  for (const NodeId relay : outliers(lags_of_relays(layout, suspects, now), tolerated)) {
     if (now - posts_.at(relay).since > kTimeToCatchUp) late.insert(relay);
   }
   Lags followers;
@@ -92,12 +91,28 @@ void LagWatch::look(const Layout& layout, const std::set<NodeId>& suspects,
     const NodeInfo* node = layout.node_at(address);
     if (node != nullptr && node->dedicated) followers.emplace_back(time, node->id);
   }
-  std::ranges::copy(outliers(std::move(followers), kToleratedRoundTrip, usual_round_trip_),
-                    std::inserter(late, late.end()));
+  std::ranges::copy(outliers(followers, kToleratedRoundTrip), std::inserter(late, late.end()));
   for (const NodeId node : late) {
     if (late_.contains(node) && !passed_over_.contains(node)) pass_over(layout, node, now);
   }
   late_ = std::move(late);
+}
+
+// What is usual is the median of their recent worst lags. That of their present ones would be
+// nothing, while epochs are rare, as soon as half have the last.
+std::vector<NodeId> LagWatch::outliers(const Lags& lags, Duration tolerated) {
+  std::vector<Duration> peaks;
+  for (const auto& [lag, node] : lags) {
+    Duration& peak = peaks_[node];
+    peak = std::max(lag, peak - peak / kLooksToForget);
+    peaks.push_back(peak);
+  }
+  const Duration usual = median(std::move(peaks));
+  std::vector<NodeId> found;
+  for (const auto& [lag, node] : lags) {
+    if (lag > tolerated + 2 * usual) found.push_back(node);
+  }
+  return found;
 }
 
 LagWatch::Lags LagWatch::lags_of_relays(const Layout& layout, const std::set<NodeId>& suspects,

@@ -40,6 +40,7 @@ class LagWatch {
 
   using Lags = std::vector<std::pair<Duration, NodeId>>;
 
+  std::vector<NodeId> outliers(const Lags& lags, Duration tolerated);
   Lags lags_of_relays(const Layout& layout, const std::set<NodeId>& suspects, Time now);
   Duration lag_of(const Post& post, Duration between_reports, Time now) const;
   void pass_over(const Layout& layout, NodeId id, Time now);
@@ -47,8 +48,7 @@ class LagWatch {
   const ClusterSettings& settings_;
   std::deque<Progress> log_;  // When it was first seen at each epoch, lately.
   std::map<NodeId, Post> posts_;
-  Duration usual_lag_{};
-  Duration usual_round_trip_{};
+  std::map<NodeId, Duration> peaks_;
   std::set<NodeId> late_;  // At the last look.
   std::set<NodeId> passed_over_;
   std::map<NodeId, Time> passed_at_;
