@@ -26,6 +26,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [One port, one connection, three lanes](transport.md)
 - [Stalls of the event loop, and slow clients](stalls-and-slow-clients.md)
 - [Fast failover without false elections](commit-log-timing.md)
+- [A slow leader resigns](slow-leaders.md)
 - [A disk from when the log had other voters](earlier-voters.md)
 - [Keeping 1,000 nodes away from the commit log](gates.md)
 - [Entries that a build cannot read](mixed-builds.md)
@@ -33,6 +34,8 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 ## The store: writes
 
 - [Two relays a cell, and credit in place of a throttle](two-relays-and-credit.md)
+- [Commits skip the relays, slow relays are replaced, and credit is a backstop](slow-relays.md)
+- [Vouching whose cost does not grow (a design; not built)](vouching-at-any-size.md)
 - [Writes that could not be delivered](undeliverable-writes.md)
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [When intake chunks may go](trimming.md)
