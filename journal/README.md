@@ -28,6 +28,8 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Fast failover without false elections](commit-log-timing.md)
 - [A slow leader resigns](slow-leaders.md)
 - [A disk from when the log had other voters](earlier-voters.md)
+- [Refusals that would close loss-10 and loss-14](refusals-after-a-rollback.md)
+- [The stall after an election, and the cells' keys](stall-after-an-election.md)
 - [Keeping 1,000 nodes away from the commit log](gates.md)
 - [Entries that a build cannot read](mixed-builds.md)
 

@@ -21,6 +21,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-482: A save that was taken over filled a later table of its name](wrong-482-save-into-a-later-table.md)
 - [wrong-570: Of two shares of a load with one key, either record won](wrong-570-shares-of-a-load-with-one-key.md)
 - [loss-900: Release 0.4's `restore` skipped pages when it went on from this release's](loss-900-a-restore-resumed-by-another-release.md)
+- [wrong-1182: Builds with one protocol number ran each other's machine code](wrong-1182-code-of-another-build.md)
 
 ## Unknown was taken for nothing, or a fact had no proof
 
@@ -298,6 +299,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-640: A copy under way landed on a range's second node in maintenance](hang-640-copy-under-way-lands-in-maintenance.md)
 - [hang-641: A table made during drains rested on two nodes in maintenance](hang-641-new-table-rests-on-maintenance.md)
 - [hang-865: A drain passed for a repair, and gave majorities to nodes in maintenance](hang-865-a-drain-passed-for-a-repair.md)
+- [loss-1010: A machine's own nodes counted as a second witness](loss-1010-a-machines-own-nodes-as-witnesses.md)
+- [loss-1180: Containers of one host counted as separate machines](loss-1180-containers-counted-as-machines.md)
 
 ## A check did not know of a newer kind of change
 
@@ -430,7 +433,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-820: A late repeat lay on the disks for seconds after a purge had returned](hole-820-a-late-repeat-lay-on-purged-disks.md)
 - [hole-821: The log kept an erased key of a late chunk that also had new writes](hole-821-the-log-kept-a-mixed-chunks-keys.md)
 - [hole-822: A repair copied erased records from a node that had not purged yet](hole-822-a-repair-copied-erased-records.md)
-- [hole-824: A repair copies erased records if no purged copy can be had (open)](hole-824-a-last-copy-that-is-not-purged.md)
+- [hole-824: A repair copied erased records if no purged copy could be had](hole-824-a-last-copy-that-is-not-purged.md)
 - [hole-869: A late repeat's key reached the log among new writes](hole-869-a-repeats-key-among-new-writes.md)
 - [hole-867: Nodes that were slow to answer hid a missed purge](hole-867-slow-nodes-hid-a-missed-purge.md)
 - [hole-866: A half-written segment outlived a purge](hole-866-a-half-written-segment-outlived-a-purge.md)
@@ -441,6 +444,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-1021: Members that a stream ignored were stored after all](hole-1021-ignored-members-were-stored.md)
 - [hole-1022: A stream's password outlived it in the commit log's file](hole-1022-a-password-outlived-its-stream.md)
 - [hole-1140: A reject that was deleted and purged was written again](hole-1140-an-erased-reject-came-back.md)
+- [wrong-1181: A node served while it had files that had missed a purge](wrong-1181-files-that-missed-a-purge.md)
 
 ## Something had no bound, or one that all users shared
 
@@ -673,6 +677,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [A founder that was killed at once had spent `--found`](promise-60-a-founding-can-be-resumed.md)
+- [hang-1183: A client stopped at a node of another cluster](hang-1183-a-node-of-another-cluster.md)
 
 ## Another Python or library behaved otherwise
 

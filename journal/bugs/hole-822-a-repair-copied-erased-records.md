@@ -4,7 +4,7 @@ Found by reading the code. A node that could write no segment was paused, so a p
 
 **Cause.** The source of a copy was drawn among all holders. The receiver only purged again afterwards.
 
-**Fix.** For a table that has been purged, it first asks each holder that is up for a purged copy. If none supplies one, it takes any: see hole-824.
+**Fix.** For a table that has been purged, it first asks each holder that is up for a purged copy. If none supplies one, it takes any. The fix of hole-824 has since replaced this.
 
 **Test.** `test_purge_copies.py`.
 

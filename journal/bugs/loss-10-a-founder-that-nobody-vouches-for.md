@@ -110,4 +110,4 @@ I weighed sparing it, as it is warned at every start. But `--seed db1` on every 
 Three of the testers' older scripts wrote to such a node, and can no longer be set up. Their triggers stay in the tests: an old disk under a founder that is its own seed in `test_founding.py`, a load of very many parts in
 `test_many_parts.py`, and one record that is rewritten without end in the `HotKey` tests of `replica_test.cpp`. The last two scripts pass on a node without seeds.
 
-**Still open, and no fix is possible.** When a machine without seeds goes back whole, every disk and mark on it is what it would be had the cluster never grown. Release 0.4 called this a limit, and its test expected the bug. That was a mistake: the test expects the right outcome again, as a known issue.
+**Still open,** as [every refusal costs too much](../refusals-after-a-rollback.md). When a machine without seeds goes back whole, every disk and mark on it is what it would be had the cluster never grown. Release 0.4 called this a limit, and its test expected the bug. That was a mistake: the test expects the right outcome again, as a known issue.

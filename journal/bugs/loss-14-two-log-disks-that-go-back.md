@@ -33,4 +33,4 @@ Two of three members go back in reboots, and the third was down when they took t
 it would be had the write never been sent, and a cluster in that state must serve. Only a client that saw the write can tell, and it gets an error.
 `test_every_copy_of_a_write_goes_back_in_a_reboot` keeps the case.
 
-**Still open, and no fix is possible.** When every copy of a write goes back in a reboot, every disk and mark is what it would be had the write never been sent. Release 0.4 called this a limit, and its test expected the bug. That was a mistake: the test expects the right outcome again, as a known issue.
+**Still open,** as [every refusal costs too much](../refusals-after-a-rollback.md). When every copy of a write goes back in a reboot, every disk and mark is what it would be had the write never been sent. Release 0.4 called this a limit, and its test expected the bug. That was a mistake: the test expects the right outcome again, as a known issue.

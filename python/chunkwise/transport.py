@@ -180,6 +180,8 @@ class Transport:
         self._closed = False
         self._learnt_at: float | None = None
         self._has_connected = False
+        self._cluster: str | None = None  # That took the token. Release 0.5 gives no name.
+        self._own = weakref.WeakSet[http.client.HTTPConnection]()  # Known to lead there.
         self.pythons: list[str] = []  # The versions in the environments of the last node to answer.
         self.add_nodes(addresses())
         renew_in_children(self)
@@ -238,6 +240,7 @@ class Transport:
         share, pause, unanswered = first_share, 0.01, is_under_way
         tried: set[str] = set()
         cause: Exception | None = None
+        denial: Denied | None = None
         silent = None
         slow_links, was_held = 0, False
         labels = map(f"{secrets.randbits(64) | 1}.{{}}".format, itertools.count())
@@ -276,15 +279,20 @@ class Transport:
                     unanswered, began = False, self._epoch_within(0, remaining)
             except Error as error:
                 in_doubt = changes_data and (unanswered or isinstance(error, Internal))
-                if error.settled or not in_doubt:
+                if isinstance(error, Denied) and self._cluster is None:
+                    cause = denial = error  # That node may be of another cluster.
+                elif error.settled or not in_doubt:
                     raise
-                unanswered, cause = True, error
-                break
+                else:
+                    unanswered, cause = True, error
+                    break
             self._failed_at[attempt.address] = time.monotonic()
             if time.monotonic() - started > share / 2:
                 share *= 2
             tried.add(attempt.address)
             if len(tried) >= len(self._addresses):
+                if denial and self._cluster is None:
+                    break
                 tried.clear()
                 time.sleep(max(0, min(pause, deadline - time.monotonic())))
                 pause = min(2 * pause, MAX_PAUSE)
@@ -292,6 +300,8 @@ class Transport:
                     self.add_nodes(self._find_addresses())
         if changes_data and unanswered:
             raise OutcomeUnknown(f"the change may or may not have been applied: {cause}")
+        if denial and self._cluster is None:
+            raise denial
         raise Unavailable(f"gave up after {timeout:g} s: {cause}")
 
     def call(
@@ -357,6 +367,8 @@ class Transport:
         last = attempt.share >= attempt.remaining
         patience = attempt.share + (LAST_REPLY_GRACE if last else REPLY_GRACE)
         connection = self._connect(attempt.address, patience)
+        if request.method != "GET" and self._cluster and connection not in self._own:
+            self._greet(attempt.address, connection)
         parameters: dict[str, object] = {**request.query, "timeout": f"{time_limit:.3f}"}
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
         headers = {"Authorization": f"Bearer {self._token}", **request.headers}
@@ -381,6 +393,8 @@ class Transport:
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(request.method, f"{request.path}?{query}", body, headers)
             response = connection.getresponse()
+            if self._recognise(attempt.address, request.path, response):
+                self._own.add(connection)
             self._notice(response.getheader("Chunkwise-Seen"), sent)
             if built_in := response.getheader("Chunkwise-Support"):
                 self._built_in[connection] = built_in
@@ -395,6 +409,30 @@ class Transport:
             raise NodeFailure(attempt.address, error, sent=True) from error
         finally:
             self._release(attempt.address, connection, response is not None and response.isclosed())
+
+    def _greet(self, address: str, connection: http.client.HTTPConnection) -> None:
+        """Another cluster's node may have taken the address, and must not be sent any data."""
+        try:
+            connection.request("GET", "/health")
+            response = connection.getresponse()
+            response.read()
+            self._recognise(address, "/health", response)
+            self._own.add(connection)
+        except (OSError, http.client.HTTPException) as error:
+            raise NodeFailure(address, error, sent=False) from error
+        finally:
+            if connection not in self._own:
+                self._release(address, connection, clean=False)
+
+    def _recognise(self, address: str, path: str, response: http.client.HTTPResponse) -> bool:
+        """Whether it names this cluster. A proxy's own reply names none, nor does one in parts."""
+        named = response.getheader("Chunkwise-Cluster", "")
+        if response.status in (200, 403) and path.startswith("/v1/"):
+            self._cluster = named or self._cluster or ""
+        elif self._cluster not in (None, named):
+            if response.status == 401 or (named and self._cluster):
+                raise NodeFailure(address, Denied("it is a node of another cluster"), sent=False)
+        return bool(named) and named == self._cluster
 
     def _learn_again(self, address: str) -> None:
         """It cannot wait for a failure: by then all the nodes that it knows may have gone."""

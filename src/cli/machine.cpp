@@ -68,11 +68,11 @@ std::vector<NodeOptions> plan_nodes(const MachineOptions& options) {
   std::vector<std::string> defaults = share_of_machine(count);
   defaults.push_back(fmt::format("failure_domain={}", host_of(common.address)));
   common.settings.insert(common.settings.begin(), defaults.begin(), defaults.end());
-  common.later_seeds = {};
-  std::vector<NodeOptions> nodes;
-  for (uint32_t index = 0; index < count && options.first.seeds.empty(); ++index) {
-    common.seeds.push_back(shifted(common.address, index));
+  common.later_seeds = [seeds = common.seeds] { return seeds; };
+  for (uint32_t index = 0; index < count; ++index) {
+    common.run_together.push_back(shifted(common.address, index));
   }
+  std::vector<NodeOptions> nodes;
   for (uint32_t index = 0; index < count; ++index) {
     NodeOptions& node = nodes.emplace_back(common);
     node.folder = folder_of(common.folder, index);

@@ -8,6 +8,8 @@ void ClusterSettings::declare(Settings& settings) {
   settings.add("failure_domain", failure_domain,
                "The rack or zone of this node. Copies go to different ones. By default it is "
                "the host in the node's address; on loopback each node is its own.");
+  settings.add("machine", machine,
+               "Nodes with the same one share a disk. By default, all on one running kernel do.");
   settings.add("cell_size", cell_size, "How many nodes make a cell.", 3);
   settings.add(
       "direct_nodes", direct_nodes,

@@ -1,8 +1,10 @@
 // Settings of membership, replicas and clean-up. Plain values.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "io/clock.h"
 
@@ -24,8 +26,14 @@ struct ClusterSettings {
   Duration load_timeout = 30min;
   // Follows from node_memory_bytes, as all that is on its way may be for one range.
   uint64_t most_undelivered_bytes = UINT64_MAX;
-  // Found by the node itself. Without one, it counts as a machine of its own.
+  // A real node finds it out, unless it is set. Without one, it counts as a machine of its own.
   std::string machine;
+  // The addresses of the nodes that one `chunkwise machine` runs, if this is one of several.
+  std::vector<std::string> run_together;
+
+  bool runs_together(const std::string& address) const {
+    return std::ranges::count(run_together, address) > 0;
+  }
 
   // How often a node makes sure that its files are still there.
   Duration file_check_interval() const { return std::min<Duration>(scrub_interval, 10s); }

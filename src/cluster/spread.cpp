@@ -98,9 +98,14 @@ std::set<NodeId> nodes_named(const Layout& layout, std::string_view address_or_h
   for (const auto& [id, node] : layout.nodes()) {
     if (host_of(node.address) == address_or_host) machines.insert(node.machine);
   }
+  const bool has_others = std::ranges::any_of(
+      layout.nodes(), [&](const auto& entry) { return !machines.contains(entry.second.machine); });
   std::set<NodeId> named;
   for (const auto& [id, node] : layout.nodes()) {
-    if (node.address == address_or_host || machines.contains(node.machine)) named.insert(id);
+    if (node.address == address_or_host || host_of(node.address) == address_or_host ||
+        (has_others && machines.contains(node.machine))) {
+      named.insert(id);
+    }
   }
   return named;
 }

@@ -36,7 +36,8 @@ std::vector<NodeId> choose_apart(const Layout& layout, std::span<const NodeId> h
 // The one that adds least to the spread of the others; the last of equals.
 NodeId most_crowded(const Layout& layout, std::span<const NodeId> nodes);
 
-// The node at an address or, for a host, all the nodes of its machine.
+// The node at an address or, for a host, all the nodes of its machine. In a cluster on one machine,
+// a host stands for its own container.
 std::set<NodeId> nodes_named(const Layout& layout, std::string_view address_or_host);
 
 }  // namespace chunkwise

@@ -26,10 +26,11 @@ std::shared_ptr<const CellKeys::Held> CellKeys::of(CellId cell) {
 }
 
 // A range's new holders are in the change, and its old ones are in cells that had its keys.
+// A node never changes its cell, and joins with no range.
 void CellKeys::forget(const LayoutChange* change) {
   constexpr size_t kFewRanges = 64;
-  if (change == nullptr || change->ranges.size() > kFewRanges || !change->nodes.empty() ||
-      !change->removed_nodes.empty() || !change->removed_tables.empty()) {
+  if (change == nullptr || change->ranges.size() > kFewRanges || !change->removed_nodes.empty() ||
+      !change->removed_tables.empty()) {
     return known_.clear();
   }
   for (const Range& range : change->ranges) {

@@ -9,11 +9,11 @@
 #include "cluster/feed.h"
 #include "ingest/offload.h"
 #include "io/reread.h"
+#include "storage/folders.h"
 
 namespace chunkwise {
 namespace {
 
-constexpr std::string_view kFolder = "intake";
 constexpr uint32_t kMark = 0x4349'5743;  // "CWIC".
 // Version 1 is the same, but has no updates.
 constexpr uint64_t kFirstFormat = uint64_t{1} << 32 | kMark;
@@ -35,16 +35,16 @@ struct Header {
 };
 
 std::string file_name(uint64_t number) {
-  return fmt::format("{}/{:010}", kFolder, number);
+  return fmt::format("{}/{:010}", kIntakeFolder, number);
 }
 
 // Their sizes, by number.
 Task<std::map<uint64_t, uint64_t>> list_files(Env& env) {
   std::map<uint64_t, uint64_t> sizes;
-  for (const FileInfo& file : co_await env.disk().list(std::string(kFolder))) {
+  for (const FileInfo& file : co_await env.disk().list(std::string(kIntakeFolder))) {
     uint64_t number = 0;
-    std::from_chars(file.name.data() + kFolder.size() + 1, file.name.data() + file.name.size(),
-                    number);
+    std::from_chars(file.name.data() + kIntakeFolder.size() + 1,
+                    file.name.data() + file.name.size(), number);
     if (file.name == file_name(number)) sizes[number] = file.size;
   }
   co_return sizes;
@@ -81,6 +81,7 @@ Task<> ChunkFiles::open() {
 
 Task<bool> ChunkFiles::recover(uint64_t file, uint64_t size) {
   const std::string name = file_name(file);
+  last_found_ = std::max(last_found_, file);
   // A process that was killed may have left chunks that read back but are not yet durable.
   if (!co_await reread(env_, [&] { return env_.disk().sync(name); })) co_return false;
   bool readable = true;
@@ -187,7 +188,7 @@ Task<> ChunkFiles::write(Group& group) {
 }
 
 void ChunkFiles::start_file() {
-  ++newest_file_;
+  newest_file_ = std::max(newest_file_, last_found_) + 1;
   newest_size_ = 0;
 }
 
@@ -260,7 +261,15 @@ Task<> ChunkFiles::scrub(bool all) {
 
 uint64_t ChunkFiles::close_newest() {
   newest_is_closed_ = true;
-  return newest_file_;
+  return std::max(newest_file_, last_found_);
+}
+
+Epoch ChunkFiles::first_expiry() const {
+  Epoch first = kLastEpoch;
+  for (const auto& [id, place] : places_) {
+    first = std::min(first, place.expiry);
+  }
+  return first;
 }
 
 std::vector<ChunkId> ChunkFiles::parked_through(uint64_t number) const {

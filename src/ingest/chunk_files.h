@@ -59,6 +59,9 @@ class ChunkFiles {
   // Even ones that it cannot read. Throws kDiskFailure.
   Task<bool> has_files_through(uint64_t number);
 
+  // Of the chunks that it has; kLastEpoch if there is none.
+  Epoch first_expiry() const;
+
   // How many copies have failed their checksums.
   uint64_t losses() const { return losses_; }
   bool has_files() const { return !files_.empty(); }
@@ -101,6 +104,7 @@ class ChunkFiles {
   std::set<uint64_t> files_;            // Those that it has made or read. It removes no other.
   std::map<uint64_t, uint64_t> found_;  // Those it has read, with the bytes that were in order.
   std::vector<ChunkId> found_parked_;
+  uint64_t last_found_ = 0;  // A file that has come back may be ahead of the newest.
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;

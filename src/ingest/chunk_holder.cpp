@@ -98,8 +98,8 @@ SegmentPtr ChunkHolder::load_part(ChunkId id) const {
   return found == store_.staged().end() ? nullptr : found->second;
 }
 
-Epoch ChunkHolder::sent_at(Epoch expiry) const {
-  return {expiry.value - std::min(expiry.value, settings_.chunk_expiry_epochs)};
+Epoch ChunkHolder::sent_at(Epoch expiry, const IngestSettings& settings) {
+  return {expiry.value - std::min(expiry.value, settings.chunk_expiry_epochs)};
 }
 
 // It may have lain in a socket, or with a paused sender, while its records were erased.

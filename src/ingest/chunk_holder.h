@@ -44,6 +44,8 @@ class ChunkHolder {
   Task<> move_parked(uint64_t last_file);
   // Has the node purge again if a chunk that has left traces here was sent before the last purge.
   void note_if_late(Epoch expiry);
+  // The epoch that the sender of a chunk with that expiry had seen.
+  static Epoch sent_at(Epoch expiry, const IngestSettings& settings);
   // When the oldest chunk was sent that it has noted since the last call, of those from before a
   // purge that it then knew of; or kLastEpoch.
   Epoch take_oldest_late_chunk() { return std::exchange(oldest_late_, kLastEpoch); }
@@ -72,7 +74,7 @@ class ChunkHolder {
   Part found_part(bool is_committed) const;
   void note_found_parts();
   void require_cleared(const StoreChunk& chunk) const;
-  Epoch sent_at(Epoch expiry) const;
+  Epoch sent_at(Epoch expiry) const { return sent_at(expiry, settings_); }
   bool is_late(Epoch sent_at) const { return sent_at < view_.layout().last_purge(); }
   bool has_trimmed_found_files(const Horizon& horizon) const;
   Task<> store(ChunkInfo info, Bytes received);

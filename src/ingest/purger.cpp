@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kRecheck = 200ms;
 // A chunk that has not committed by then is given up, and its writer stores it again.
 constexpr Duration kPatienceForCommit = 3s;
+constexpr Duration kLookForArrivals = 500ms;
 constexpr Duration kQueryTimeout = 5s;
 constexpr std::string_view kNewLog = "its commit log to be written anew";
 
@@ -38,8 +39,10 @@ Task<> Purger::purge_forever() {
     node_.member.compact_through(node_.view.epoch());
   while (true) {
     const Epoch epoch = node_.view.layout().last_purge();
-    if (node_.store.last_purge() >= epoch) {
+    if (!epoch) {
       co_await node_.store.purge_due().wait();
+    } else if (node_.store.last_purge() >= epoch) {
+      co_await within(kLookForArrivals, node_.store.purge_due().wait());
     } else if (!co_await attempt(purge(epoch))) {
       awaited_ = "its disk, which is failing";
       co_await env_.sleep(1s);
@@ -48,6 +51,8 @@ Task<> Purger::purge_forever() {
 }
 
 Task<> Purger::purge(Epoch epoch) {
+  if (node_.store.has_arrivals()) node_.host.check_files_soon();
+  node_.store.begin_purge();
   // Until then, chunks may still be copied into new files.
   co_await wait_for("every holder to save the earlier writes",
                     [&]() -> Task<bool> { co_return node_.view.trim() >= epoch; });
@@ -63,6 +68,8 @@ Task<> Purger::purge(Epoch epoch) {
   };
   if (is_rest_put_off()) co_return co_await env_.sleep(1s);
   node_.holder.take_oldest_late_chunk();
+  co_await node_.files.scrub(/*all=*/false);  // It finds the files that have come back.
+  co_await env_.sleep(1ms);                   // So that their chunks count as earlier.
   const Time trimmed = env_.now();
   co_await clear_intake(trimmed);
   // The log has the least and the greatest key of each chunk, until it is trimmed.
@@ -84,6 +91,7 @@ Task<> Purger::purge(Epoch epoch) {
   // Last, as a copy from a peer may undo it at any time.
   co_await wait_for("its segments to be written anew, or its outdated copies to be replaced",
                     [&]() -> Task<bool> {
+                      if (node_.store.has_arrivals()) co_return true;  // It must begin again.
                       co_await tidy_store();
                       // A file that has just been found again may be one.
                       if (has_old_parts(trimmed)) co_return false;

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/log_announcer.h"
-#include "cluster/members/admission.h"
 #include "cluster/members/overseer.h"
+#include "cluster/members/seed_wait.h"
 #include "cluster/replicas/replica_copier.h"
 #include "ingest/bulk_loader.h"
 #include "ingest/copy_counter.h"
@@ -113,6 +113,7 @@ struct StoreNode::Parts {
   Overseer overseer{env, member, state, client, settings.cluster};
   LogAnnouncer announcer;
   Admission admission;
+  SeedWait seed_wait{env, view, admission, settings.cluster};
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   CopyCounter counter{env, member, state, overseer.census(), keeper};
   LossFinder losses{env, member, state, view, overseer, settings.cluster};
@@ -172,6 +173,8 @@ Task<> StoreNode::Parts::start(bool found) {
 Task<> StoreNode::Parts::open_disk() {
   co_await files.emplace(env, settings.ingest.chunk_file_bytes).open();
   co_await store.emplace(env, settings.storage).open();
+  // Their files may have been away during a purge.
+  store->undo_purge(ChunkHolder::sent_at(files->first_expiry(), settings.ingest));
 }
 
 // Only a leader that has joined trims. The heir is drawn, as it may have the same trouble.
@@ -239,13 +242,7 @@ void StoreNode::expect_seeds(std::function<std::vector<Address>()> seeds) {
 }
 
 Task<> StoreNode::wait_for_seeds(Time deadline) {
-  constexpr Duration kSeedsPause = 50ms;
-  while (const auto reason = parts_->admission.awaited_seeds(parts_->view.layout())) {
-    if (parts_->env.now() + kSeedsPause >= deadline) {
-      throw Error(ErrorCode::kUnavailable, "{}", *reason);
-    }
-    co_await parts_->env.sleep(kSeedsPause);
-  }
+  return parts_->seed_wait.wait(deadline);
 }
 
 Task<> StoreNode::ready() {

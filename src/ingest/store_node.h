@@ -52,7 +52,7 @@ class StoreNode {
   Task<> ready();
   // What it waits for until then.
   std::string trouble() const;
-  // Comes before a client's change. Throws kUnavailable; see Admission::awaited_seeds.
+  // Comes before a client's change. Throws kUnavailable; see SeedWait.
   Task<> wait_for_seeds(Time deadline);
 
   // One atomic batch; returns its epoch. Throws kInvalidInput, kLimitExceeded, kDenied,

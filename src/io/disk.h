@@ -62,6 +62,9 @@ class Disk {
   // The files in and below `folder`, sorted by name; none if it is missing. "" is all of them.
   virtual Future<std::vector<FileInfo>> list(std::string folder) = 0;
   virtual Future<DiskSpace> space() = 0;
+  // A count that has risen if, since the first call, another hand may have put a file into that
+  // subfolder. It does not wait.
+  virtual uint64_t arrivals(std::string_view folder) = 0;
 
   // For how long it has been at work on its oldest unfinished operation, not counting any queue.
   virtual Duration longest_running() const = 0;

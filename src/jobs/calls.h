@@ -102,6 +102,7 @@ using ProgramName = std::array<uint8_t, 16>;  // As in programs.h. Zeros if it h
 // An Order between nodes, whose clocks differ.
 struct SentOrder {
   Order order;
+  uint64_t build = 0;  // The sender's; see JobSettings.
   int64_t nanoseconds_left = 0;
   ProgramName program_name{};
   Bytes packed_program;  // Empty if the name should do. The round travels without it.

@@ -20,6 +20,9 @@ struct JobSettings {
   uint64_t reused_result_bytes = 0;
   bool cut_ranges = true;
   uint64_t job_memory_bytes = uint64_t{4} << 30;  // A real node works out its own.
+  // Found by the node itself. Programs, machine code and partial results have no version, so only
+  // nodes of one build work on a job.
+  uint64_t build = 0;
 
   void declare(Settings& settings);
 };

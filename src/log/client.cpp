@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "log/confirmed_stamps.h"
 #include "log/detour.h"
 #include "log/entry.h"
 #include "log/joined_calls.h"
@@ -162,7 +163,8 @@ class LogClient::Impl {
       if (!shared) throw failure_to_pass();
       const Stamp stamp = *shared;
       // Otherwise only the leader can say whether the log still has what the caller has seen.
-      if (read->seen.epoch <= stamp.epoch && shares_leader(read->seen)) {
+      if (read->seen.epoch <= stamp.epoch &&
+          (shares_leader(read->seen) || confirmed_.has(read->seen, stamp))) {
         CW_PROBE("log.read_shared");
         co_return passed({{stamp}, finder_.members()});
       }
@@ -255,6 +257,7 @@ class LogClient::Impl {
     for (bool rechecked = false;;) {
       if (!seen.epoch) request.seen = landmark_->stamp();
       Answer answer = co_await ask_by_any_route(request, sent);
+      if (!answer.missing && !answer.refusal) confirmed_.note(request.seen, answer.reply.stamp);
       if (!answer.missing || rechecked) co_return answer;
       rechecked = !co_await wait_out_second_history();
     }
@@ -373,6 +376,7 @@ class LogClient::Impl {
   std::function<bool()> has_seat_ = [] { return false; };
   Semaphore slots_{kCallsInCrowd};
   Stamp seen_;
+  raft::ConfirmedStamps confirmed_;
   std::optional<Time> answered_;
   Time last_answer_;  // From the leader itself, to any call.
 

@@ -44,9 +44,10 @@ std::vector<Address> Raft::silent_witnesses() const {
   return {silent.begin(), silent.end()};
 }
 
-// A machine that knows of no other has nobody to ask.
+// A machine that knows of no other, and is meant to have none, has nobody to ask.
 bool Raft::needs_witnesses() const {
   const std::vector<Address> voters = log_.membership().voters();
+  if (!settings_.no_witnesses.empty() && Tally(voters, hosts_).needs_witnesses()) return true;
   const auto can_tell = [&](const Address& node) { return can_bear_witness(voters, node, hosts_); };
   return can_tell(self()) || std::ranges::any_of(seeds_, can_tell) ||
          std::ranges::any_of(log_.membership().seats, can_tell, &Seat::address);
@@ -64,12 +65,19 @@ std::vector<Address> Raft::awaited_witnesses() const {
 bool Raft::lacks_informed_witness() const {
   if (needs_informed_witness_ && testimony_.is_blank()) return true;
   // Those on its own disk have gone back with it.
+  const auto all = witnesses_ | std::views::values;
+  const auto is_informed_stranger = [&](const Testimony& each) {
+    return !each.is_blank() && std::ranges::count(settings_.no_witnesses, each.witness) == 0;
+  };
+  if (!settings_.no_witnesses.empty() && std::ranges::none_of(all, is_informed_stranger))
+    return true;
   const std::vector<Address> voters = log_.membership().voters();
-  auto apart = witnesses_ | std::views::values | std::views::filter([&](const Testimony& each) {
-                 return voters.size() > 2 && can_bear_witness(voters, each.witness, hosts_);
-               });
-  return !can_bear_witness(voters, self(), hosts_) && !apart.empty() &&
-         std::ranges::all_of(apart, &Testimony::is_blank);
+  const auto is_apart = [&](const Address& node) {
+    return voters.size() > 2 ? can_bear_witness(voters, node, hosts_)
+                             : hosts_(node) != hosts_(self());
+  };
+  auto apart = all | std::views::filter([&](const auto& each) { return is_apart(each.witness); });
+  return !is_apart(self()) && !apart.empty() && std::ranges::all_of(apart, &Testimony::is_blank);
 }
 
 // In one round, an entry could reach a follower after its testimony, be committed, and be lost in a
@@ -162,7 +170,7 @@ std::string Raft::doubts() const {
       return rebooted +
              ", and none of its seeds is another node that knows the cluster. Start the other "
              "nodes, and give it one as a seed. Only if no other ever joined it does `trust-disks` "
-             "lose nothing; a node that is to stay alone should then run without seeds";
+             "lose nothing; a node or machine that is to stay alone should then run without seeds";
     }
   }
   if (log_.last() >= known_committed()) return "";

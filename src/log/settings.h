@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "io/clock.h"
 
@@ -19,6 +20,9 @@ struct LogSettings {
   uint64_t snapshot_bytes = uint64_t{16} << 20;
   uint64_t message_bytes = uint64_t{1} << 20;
   std::string machine;  // The same for all its nodes, whatever their addresses. Empty if unknown.
+  // Nodes that were started with this one, where it is meant to have others. They go back with it,
+  // so after a reboot some other must bear witness.
+  std::vector<std::string> no_witnesses;
 
   Duration heartbeat() const { return election_timeout / 10; }
   void declare(Settings& settings);

@@ -63,6 +63,7 @@ Task<> MissedPurges::watch_forever() {
 void MissedPurges::note_return() {
   const Layout& layout = store_.view().layout();
   ++returns_;
+  file_returns_ = store_.replicas().returns();
   unfinished_.clear();
   missed_ = layout.last_purge();
   for (const auto& [id, table] : layout.tables()) {
@@ -110,7 +111,7 @@ bool MissedPurges::have_most_voters_answered(const Findings& findings) const {
 bool MissedPurges::may_have_been_away() const {
   const ClusterView& view = store_.view();
   return env_.now() - present_at_ > longest_pause_ || !view.knows_health() ||
-         view.is_suspect(view.self());
+         view.is_suspect(view.self()) || store_.replicas().returns() != file_returns_;
 }
 
 }  // namespace chunkwise

@@ -1,5 +1,6 @@
 // Keeps a node from serving a table whose purge may have returned without it, because it was
-// stopped, paused or cut off, until it has purged too. For the node's thread only.
+// stopped, paused or cut off, or some of its files were away, until it has purged too. For the
+// node's thread only.
 #pragma once
 
 #include "ingest/store_node.h"
@@ -36,6 +37,7 @@ class MissedPurges {
   // Tables of which no node that is up had purged more than this one when it last asked.
   std::set<TableId> unfinished_;
   uint64_t returns_ = 0;
+  uint64_t file_returns_ = 0;  // The store's count at the latest.
   TaskGroup tasks_;
 };
 

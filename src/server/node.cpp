@@ -5,12 +5,14 @@
 #include "balance/balancer.h"
 #include "base/checksum.h"
 #include "cluster/expirer.h"
+#include "io/host.h"
 #include "io/real/machine_id.h"
 #include "server/founding_record.h"
 #include "server/http/api_server.h"
 #include "server/logging.h"
 #include "server/settings.h"
 #include "server/time_units.h"
+#include "worker/build_stamp.h"
 #include "worker/process_executor.h"
 
 namespace chunkwise {
@@ -64,11 +66,21 @@ Task<> found_and_stop(Env& env, StoreNode& store, Duration listen) {
                founded ? "the cluster is created" : "the cluster exists already");
 }
 
+// The nodes of a machine without seeds must find each other.
+const std::vector<Address>& contacts_of(const NodeOptions& options) {
+  return options.seeds.empty() ? options.run_together : options.seeds;
+}
+
+// That the machine as a whole has had seeds, or its cluster other machines.
+FoundingRecord record_of_machine(const NodeOptions& options) {
+  return FoundingRecord::of_seeds(options.credentials, Address(host_of(options.address)));
+}
+
 class Node {
  public:
   Node(RealEnv& env, const NodeOptions& options, const ServerSettings& settings, bool found)
       : env_(env),
-        store_(env, options.seeds, settings.store, found),
+        store_(env, contacts_of(options), settings.store, found),
         balancer_(env, store_, settings.balance, [] { return std::time(nullptr); }),
         expirer_(
             env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
@@ -107,11 +119,30 @@ class Node {
     co_await store_.ready();
     co_await attempt(env_.offload(
         [options] {
-          if (options.seeds.empty())
+          if (contacts_of(options).empty())
             FoundingRecord::of_seeds(options.credentials, options.address).remove();
           return FoundingRecord(options.credentials).claim();
         },
         Haste::kUpkeep));
+    if (options.seeds.empty() && !options.run_together.empty())
+      co_await record_other_machines(record_of_machine(options));
+  }
+
+  Task<> record_other_machines(FoundingRecord record) {
+    Signal changed;
+    const auto listening = store_.view().listen([&](const LayoutChange*) { changed.notify(); });
+    for (std::optional<bool> recorded; true; co_await changed.wait()) {
+      const bool has_others = std::ranges::any_of(store_.view().layout().nodes(), [&](auto& node) {
+        return host_of(node.second.address) != host_of(env_.address());
+      });
+      if (std::exchange(recorded, has_others) == has_others) continue;
+      co_await attempt(env_.offload(
+          [record, has_others] {
+            if (!has_others) record.remove();
+            return has_others && record.claim();
+          },
+          Haste::kWrite));
+    }
   }
 
   Task<Epoch> check_retention(TableInfo table, int64_t now) {
@@ -136,7 +167,11 @@ class Node {
 // Nothing is torn down: a node must survive a crash anyway, so every stop takes that one path.
 void run_node(const NodeOptions& options) {
   ServerSettings settings = ServerSettings::from(options.settings);
-  settings.store.log.machine = settings.store.cluster.machine = machine_id(options.address);
+  ClusterSettings& cluster = settings.store.cluster;
+  if (cluster.machine.empty()) cluster.machine = machine_id(options.address);
+  cluster.run_together = options.run_together;
+  settings.store.log.machine = cluster.machine;
+  settings.jobs.build = checksum(worker::kBuildStamp);
   set_up_logging(settings.log_format, settings.log_level, options.address);
   const Credentials credentials(options.credentials);
   RealEnv env(options.address, open_socket(options, credentials), options.folder, credentials,
@@ -153,10 +188,13 @@ void run_node(const NodeOptions& options) {
         "this node's only seed is itself, so after a reboot it may wait for an operator. Give it "
         "other nodes as seeds, or none if it is to stay alone");
   }
-  if (!options.seeds.empty()) {
-    std::ignore = capture(
-        [&] { return FoundingRecord::of_seeds(options.credentials, options.address).claim(); });
-  }
+  std::ignore = capture([&] {
+    if (!contacts_of(options).empty())
+      FoundingRecord::of_seeds(options.credentials, options.address).claim();
+    if (!options.seeds.empty() && !options.run_together.empty()) record_of_machine(options).claim();
+  });
+  if (!options.seeds.empty() || record_of_machine(options).exists())
+    settings.store.log.no_witnesses = options.run_together;
   const FoundingRecord record(options.credentials);
   if (options.found && !is_labelled && !record.exists()) {
     throw Error(ErrorCode::kDiskFailure, "cannot create a cluster, as {} cannot be written to",
@@ -171,7 +209,7 @@ void run_node(const NodeOptions& options) {
   if (!found) {
     stop_signal.reset();  // Nothing is spent, so a signal may end the process.
     spdlog::info("this node will create the cluster and stop: {}", found.error().what());
-    StoreNode store(env, options.seeds, settings.store);
+    StoreNode store(env, contacts_of(options), settings.store);
     // A living cluster's leader calls out to the nodes that it misses.
     env.run(found_and_stop(env, store, 4 * settings.store.cluster.heartbeat_interval));
     exit_at_once();

@@ -17,6 +17,7 @@ struct NodeOptions {
   int socket = -1;  // Or a socket that is listening already.
   std::vector<Address> seeds;
   std::function<std::vector<Address>()> later_seeds;  // See StoreNode::expect_seeds; or empty.
+  std::vector<Address> run_together;                  // As in ClusterSettings.
   bool found = false;
   std::vector<std::string> settings;
 };

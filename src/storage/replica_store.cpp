@@ -42,6 +42,7 @@ ReplicaStore::~ReplicaStore() {
 
 Task<> ReplicaStore::open() {
   auto [manifest, is_whole] = co_await manifest_.load();
+  if (manifest.last_purge) arrivals_ = count_arrivals();
   const std::set<FileId> found = co_await files_.find_new();
   // All first, so that none stays mapped if they are many.
   std::ranges::for_each(found, [&](FileId id) { files_.note(id); });
@@ -74,6 +75,9 @@ Task<> ReplicaStore::open() {
     if (const bool is_stray = manifest.strays.contains(id); is_stray || !is_layer) {
       remnants_.keep(id, {segment ? std::optional(segment->label()) : std::nullopt, is_stray});
     }
+    if (!named.contains(id) && !segment) undo_purge();
+    if (!named.contains(id) && segment)
+      unnamed_.emplace(segment->label().table, segment->label().after);
     // One replica may have a part as a layer while another, here or elsewhere, has yet to take it.
     if (segment ? !is_part_of_load(*segment) : is_layer && !layer->second) continue;
     found_parts_.push_back({id, is_layer});
@@ -313,7 +317,7 @@ Task<> ReplicaStore::save() {
   // The set of replicas is that of this moment. Each has an epoch of its own, so it may be
   // described later, even once it is retired.
   Manifest manifest{env_.cluster_id()};
-  manifest.last_purge = last_purge_;
+  manifest.last_purge = last_purge();
   const std::vector<ReplicaPtr> replicas = replicas_;
   remnants_.add_to(manifest);
   std::set<FileId> files;
@@ -420,6 +424,7 @@ Task<> ReplicaStore::find_returned_files() {
     if (!remnants_.files().contains(id)) remnants_.keep(id, {});
     doubted_.insert(id);
     found_parts_.push_back({id});
+    ++returned_files_;
     undo_purge();
   }
 }

@@ -35,6 +35,7 @@ struct StorageSettings {
   void declare(Settings& settings);
 };
 
+class ReplicaExport;
 class Upkeep;
 
 class ReplicaStore {
@@ -92,8 +93,9 @@ class ReplicaStore {
   // Copies a peer's Replica::export_state, checks every byte and saves it. To copy only part of
   // the peer's keys, narrow `state.label.keys` first. Throws what `fetch` throws, and kCorrupt.
   Task<ReplicaPtr> install(ReplicaState state, Fetch fetch);
-  // Whether such a copy would have nothing that its table's purges remove.
-  bool is_purged(const ReplicaState& state) const;
+  // The other side of that. It heeds the purges through `known`, once it has been told of them.
+  // Throws kStale and kCorrupt.
+  Task<std::shared_ptr<ReplicaExport>> export_replica(ReplicaPtr replica, Epoch known);
 
   // Keeps a segment of a bulk load (encode_bulk_segment) durably, across restarts, until `unstage`.
   // Any number of replicas can then take it as a Change, and use the same file for as long as they
@@ -123,10 +125,16 @@ class ReplicaStore {
   // What it has been told of the tables holds through this epoch. Later updates wait.
   void set_tables_epoch(Epoch epoch) { tables_epoch_.advance(epoch); }
 
-  // As in the Manifest. It is durable after the next `save`.
-  Epoch last_purge() const { return last_purge_; }
+  // As in the Manifest, but none once a file has come back. It is durable after the next `save`.
+  Epoch last_purge() const { return may_have_old_files() ? Epoch() : last_purge_; }
   // The same for one table, whose purge need not wait for another's.
   Epoch last_purge(TableId table) const;
+  // Call it before looking at the disk for a purge.
+  void begin_purge();
+  // Whether a segment or an intake file may have come back since then. It may hold anything.
+  bool has_arrivals() const { return arrivals_ && count_arrivals() != *arrivals_; }
+  // It rises whenever one may have.
+  uint64_t returns() const { return returned_files_ + (arrivals_ ? count_arrivals() : 0); }
   // Raises those towards `epoch`, for each table as far as `put_off` and its files allow,
   // other than staged parts, and doubted ones that are in the log. False if a file of unknown
   // contents is in the way. Throws kDiskFailure.
@@ -180,6 +188,8 @@ class ReplicaStore {
 
   // One that has any of `strays` was damaged, and counts so until it is revived.
   void recover(SavedReplica saved, const std::set<FileId>& strays);
+  uint64_t count_arrivals() const;
+  bool may_have_old_files() const { return !unnamed_.empty() || has_arrivals(); }
   Task<> find_returned_files();
   Task<> revive_parts();
   Task<> revive_manifest(std::string name);
@@ -225,6 +235,10 @@ class ReplicaStore {
   Epoch partial_purge_;  // Of all tables but these, which have what they had before.
   std::map<TableId, Epoch> put_off_;
   Signal purge_due_;
+  std::optional<uint64_t> arrivals_;  // Only a node that has had a purge watches for them.
+  uint64_t returned_files_ = 0;
+  // Of the files that the start found beside the manifest's, until it knows of their tables.
+  std::set<std::pair<TableId, Epoch>> unnamed_;
 
   Semaphore save_turn_{1};
   uint64_t saves_asked_ = 0;

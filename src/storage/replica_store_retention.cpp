@@ -1,6 +1,8 @@
 // The store's old versions: which may go, whether they have gone, and what tags keep.
 #include <ranges>
 
+#include "storage/folders.h"
+#include "storage/replica_export.h"
 #include "storage/replica_store.h"
 #include "storage/stripe_walker.h"
 #include "storage/upkeep.h"
@@ -78,6 +80,10 @@ void ReplicaStore::set_tables(std::map<TableId, TableRetention> tables) {
     // A purge outlives its table.
     if (before.purged) tables_.try_emplace(id, TableRetention{.purged = before.purged});
   }
+  // They may have been away during a purge.
+  for (const auto& [table, after] : std::exchange(unnamed_, {})) {
+    if (after < retention_of(table).purged) undo_purge(after);
+  }
   if (freer.empty()) return;
   for (const ReplicaPtr& replica : replicas_) {
     if (freer.contains(replica->label_.table)) replica->tidy_below_ = replica->weighed_expiry_ = {};
@@ -96,14 +102,52 @@ std::shared_ptr<void> ReplicaStore::note_writing(TableId table, Epoch horizon) {
           [this, noted = writing_.emplace(table, horizon)](void*) { writing_.erase(noted); }};
 }
 
+uint64_t ReplicaStore::count_arrivals() const {
+  return env_.disk().arrivals(kSegmentsFolder) + env_.disk().arrivals(kIntakeFolder);
+}
+
+void ReplicaStore::begin_purge() {
+  const uint64_t count = count_arrivals();
+  if (std::exchange(arrivals_, count).value_or(count) != count) undo_purge();
+}
+
 Epoch ReplicaStore::last_purge(TableId table) const {
+  if (may_have_old_files()) return {};
   return std::max(last_purge_, put_off_.contains(table) ? put_off_.at(table) : partial_purge_);
 }
 
-bool ReplicaStore::is_purged(const ReplicaState& state) const {
-  const TableRetention& table = retention_of(state.label.table);
-  const auto is_new = [&](const Layer& layer) { return layer.after >= table.purged; };
-  return state.sweep.covers_purge(table) || std::ranges::all_of(state.layers, is_new);
+Task<std::shared_ptr<ReplicaExport>> ReplicaStore::export_replica(ReplicaPtr replica, Epoch known) {
+  // A flush that hangs keeps the merges' memory.
+  constexpr Duration kPatienceForRoom = 500ms;
+  co_await tables_epoch_.reach(known);
+  const auto keeps_erased = [&] {
+    const TableRetention& table = retention_of(replica->label_.table);
+    return !replica->is_purged(table) && replica->complete() >= table.purged;
+  };
+  std::optional<Semaphore::Permit> room;
+  if (keeps_erased()) {
+    room = co_await within(kPatienceForRoom, upkeep_->room_to_export(*replica));
+    // Whether an update applies depends on the expiries before it.
+    while (tables_epoch_.get() < replica->updates_in(replica->keys(), replica->complete()).last) {
+      co_await tables_epoch_.reach(tables_epoch_.get().next());
+    }
+  }
+  const auto copy = std::make_shared<ReplicaExport>(env_, replica->export_state());
+  if (!keeps_erased() || copy->state().layers.empty()) co_return copy;
+  const TableRetention& table = retention_of(replica->label_.table);
+  if (replica->retired() ||
+      replica->updates_in(replica->keys(), replica->complete()).first < table.expiries_since) {
+    throw Error(ErrorCode::kStale, "the copy of range {} is outdated", replica->label_.range);
+  }
+  // The peer has all of it in a file, so the horizon may pass what is flushed here.
+  MergeRules rules = replica->merge_rules(0);
+  rules.horizon = std::max(rules.horizon, table.purged);
+  rules.spans_keys = rules.options.compress = true;
+  Result<> begun = co_await attempt(
+      copy->merge(std::move(rules), std::move(room).value_or(Semaphore::Permit())));
+  if (!begun && begun.error().code() == ErrorCode::kCorrupt) replica->mark_damaged(begun.error());
+  begun.take();
+  co_return copy;
 }
 
 void ReplicaStore::undo_purge(Epoch epoch) {

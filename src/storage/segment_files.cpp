@@ -6,22 +6,22 @@
 
 #include "base/probe.h"
 #include "io/reread.h"
+#include "storage/folders.h"
 
 namespace chunkwise {
 namespace {
 
-constexpr std::string_view kFolder = "segments";
 constexpr uint64_t kCopyPieceBytes = 256 << 10;
 constexpr uint64_t kScrubPieceBytes = 1 << 20;
 constexpr size_t kUnmappingsInOneTurn = 512;
 
 std::string file_name(FileId id) {
-  return fmt::format("{}/{:016x}", kFolder, id);
+  return fmt::format("{}/{:016x}", kSegmentsFolder, id);
 }
 
 FileId parse_file_name(std::string_view name) {
   FileId id = 0;
-  std::from_chars(name.data() + kFolder.size() + 1, name.data() + name.size(), id, 16);
+  std::from_chars(name.data() + kSegmentsFolder.size() + 1, name.data() + name.size(), id, 16);
   return file_name(id) == name ? id : 0;
 }
 
@@ -29,7 +29,7 @@ FileId parse_file_name(std::string_view name) {
 
 Task<SegmentFiles::Listing> SegmentFiles::list() const {
   Listing listing;
-  for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
+  for (const FileInfo& file : co_await env_.disk().list(std::string(kSegmentsFolder))) {
     listing.ids.insert(parse_file_name(file.name));
     listing.has_unfinished |= file.is_unfinished;
   }
@@ -194,7 +194,7 @@ Task<std::map<FileId, SegmentPtr>> SegmentFiles::find_vanished() {
     if (file.segment.use_count() > 1) open.emplace_hint(open.end(), id, file.segment);
   }
   if (open.empty()) co_return open;
-  for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
+  for (const FileInfo& file : co_await env_.disk().list(std::string(kSegmentsFolder))) {
     const auto found = open.find(parse_file_name(file.name));
     if (found != open.end() && found->second->image()->size() == file.size) {
       open.erase(found);

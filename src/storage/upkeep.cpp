@@ -537,6 +537,11 @@ Task<> Upkeep::seal(ReplicaPtr replica) {
   co_await encode_as_layer(std::move(replica));
 }
 
+Task<Semaphore::Permit> Upkeep::room_to_export(const Replica& replica) {
+  constexpr uint64_t kPieceBytes = 1 << 20;
+  return merge_memory_.acquire(memory_to_merge(replica.layers_, kPieceBytes));
+}
+
 Task<> Upkeep::encode_as_layer(ReplicaPtr replica) {
   if (!is_active(*replica) || replica->recent_.empty()) co_return;
   const uint64_t seals = replica->seals_;

@@ -24,6 +24,8 @@ class Upkeep {
   Task<std::vector<Layer>> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
                                 ColumnsRead columns);
   Task<> seal(ReplicaPtr replica);
+  // For a merge of all its layers, a small piece at a time.
+  Task<Semaphore::Permit> room_to_export(const Replica& replica);
 
   uint64_t flushed_bytes() const { return flushed_bytes_; }
   uint64_t compacted_bytes() const { return compacted_bytes_; }

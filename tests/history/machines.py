@@ -93,6 +93,7 @@ class Machines(LocalCluster):
         line += ["--dir", node["dir"], "--credentials", self.folder, "--address", node["address"]]
         line += [f"--seed={seed['address']}" for seed in self._nodes[:3]]
         line += ["--set=workers=2", "--set=node_memory_bytes=1G", *self._settings, *options]
+        line += [f"--set=machine={node['host']}"]
         with open(f"{node['dir']}.log", "a") as log:
             node["process"] = subprocess.Popen(line, stdout=log, stderr=log)
         node["pid"] = node["process"].pid

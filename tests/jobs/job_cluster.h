@@ -33,6 +33,7 @@ class JobCluster {
     int64_t accounts = 200;
     int64_t records_per_account = 50;
     JobSettings jobs;
+    uint64_t other_build = 0;  // A bit for each node that has it.
   };
 
   struct Finished {
@@ -46,9 +47,10 @@ class JobCluster {
     spdlog::set_level(spdlog::level::err);
     settings.cluster.cell_size = options.cell_size;
     for (size_t i = 0; i < size; ++i) {
-      simulator.add_node(fmt::format("n{}", i), [=](Env& env) {
-        return std::make_shared<JobNode>(env, settings, options.jobs);
-      });
+      JobSettings jobs = options.jobs;
+      jobs.build = i < 64 ? options.other_build >> i & 1 : 0;
+      simulator.add_node(fmt::format("n{}", i),
+                         [=](Env& env) { return std::make_shared<JobNode>(env, settings, jobs); });
       simulator.run_on(machine(i), node(i).store.ready());
     }
     std::vector<Key> cuts;

@@ -91,6 +91,25 @@ TEST(Rounds, ANodeWithAnotherProcessorCompilesAndOneWithOtherLibrariesStandsAsid
   EXPECT_EQ(cluster.node(2).executor.pieces_started, 0);
 }
 
+TEST(Rounds, ANodeOfAnotherBuildNeitherRunsNorKeepsTheCode) {
+  JobCluster cluster(
+      {.nodes = 6, .cell_size = 3, .ranges = 20, .accounts = 1000, .other_build = 1 << 1 | 1 << 4});
+  for (int job = 0; job < 6; ++job) {
+    cluster.scan(0);
+  }
+  EXPECT_EQ(cluster.node(1).executor.pieces_started + cluster.node(4).executor.pieces_started, 0);
+  cluster.scan(1);
+  EXPECT_EQ(cluster.node(1).executor.compilations, 1);
+}
+
+TEST(Rounds, AJobThatNeedsAnotherBuildSaysSo) {
+  JobCluster cluster({.other_build = 1 << 1});
+  const auto job = cluster.wait(cluster.start(1, {JobCluster::round()}, {.timeout = 5s}));
+  ASSERT_TRUE(job.report.outcome.failure);
+  EXPECT_NE(job.report.outcome.failure->message.find("another build"), std::string::npos)
+      << job.report.outcome.failure->message;
+}
+
 TEST(Rounds, AJobReadsTheSnapshotThatItNames) {
   JobCluster cluster({});
   const Epoch snapshot = cluster.write(0, 100, 60);

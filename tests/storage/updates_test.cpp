@@ -4,6 +4,7 @@
 #include "io/error_code.h"
 #include "io/sim/simulator.h"
 #include "storage/model.h"
+#include "storage/replica_export.h"
 
 namespace chunkwise {
 namespace {
@@ -215,6 +216,45 @@ TEST_F(Updates, AnOvergrownBlockOfFormat1IsRewritten) {
   simulator_.run_for(1min);
   EXPECT_LT(replica_->bytes(), kMiB);
   EXPECT_EQ(get(0, kViews, first) + get(0, kViews, second), "12");
+}
+
+TEST_F(Updates, ACopyIsPurgedOnItsWayThoughItsSourceCanWriteNothing) {
+  const std::string erased = "to be erased";
+  Random random(1);
+  write(batch(WriteKind::kPut, kBody, std::string_view(erased), 0, 2));
+  for (int64_t id = 10; id < 40'000; id += 100) {
+    write(batch(WriteKind::kPut, kViews, static_cast<int64_t>(random.next()), id, 100));
+  }
+  flush();
+  node_.disk_faults().failed_write = 1;
+  write(batch(WriteKind::kUpdate, kBody, std::string_view("new"), 0, 2));
+  const Epoch purged = set_views(5);
+  const Epoch later = set_views(6);
+  run([&]() -> Task<> { co_return store().set_tables({{kTable, {.purged = purged}}}); });
+
+  const auto copy = run([&] { return store().export_replica(replica_, later); });
+  ASSERT_EQ(copy->state().layers.size(), 1);
+  Bytes sent;
+  for (Bytes piece; !(piece = run([&] { return copy->read(0, sent.size(), 500); })).empty();) {
+    ASSERT_EQ(run([&] { return copy->read(0, sent.size(), 500); }), piece);
+    sent += piece;
+  }
+  EXPECT_EQ(error_code_of([&] { run([&] { return copy->read(0, 0, 500); }); }), ErrorCode::kStale);
+  const auto has_erased = [&](const auto& file) { return file.second.find(erased) != Bytes::npos; };
+  EXPECT_TRUE(std::ranges::any_of(node_.copy_disk(), has_erased));
+  EXPECT_EQ(sent.find(erased), Bytes::npos);
+
+  node_.disk_faults().failed_write = 0;
+  store().drop(replica_);
+  replica_ = run([&] {
+    return store().install(copy->state(), [&](size_t, uint64_t at, uint64_t size) -> Task<Bytes> {
+      co_return sent.substr(at, size);
+    });
+  });
+  EXPECT_TRUE(replica_->is_purged({.purged = purged}));
+  EXPECT_EQ(get(0, kViews, purged) + get(0, kViews, later), "56");
+  EXPECT_EQ(get(1, kBody, later), show(std::string_view("new")));
+  EXPECT_NE(get(39'999, kViews, later), "no record");
 }
 
 }  // namespace

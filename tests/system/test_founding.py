@@ -229,6 +229,23 @@ def test_a_first_machine_that_is_set_up_again_acknowledges_nothing(nodes, tmp_pa
     nodes.assert_has_the_writes(1)
 
 
+@pytest.mark.parametrize("seeds", ["far", "by_other_names"])
+def test_nodes_that_are_started_by_hand_beside_the_founder(nodes, seeds):
+    names = [address.replace("localhost", "127.0.0.1") for address in nodes.addresses]
+    if seeds == "far":
+        names[2] = "127.0.9.9:1"
+    nodes.start(0, [], "--found", f"--seed={','.join(names)}")
+    nodes.start(1, [0])
+    nodes.start(2, [0])
+    nodes.wait_for_voters(3)
+    if seeds != "far":
+        return nodes.write()
+    for node in range(3):
+        with nodes.connect(node) as db:
+            with pytest.raises(chunkwise.Unavailable, match=f"Start {names[2]}"):
+                db.create_table("t", COLUMNS, ["id"], timeout=2)
+
+
 def test_node_that_gives_up_its_seeds_survives_a_reboot(nodes, tmp_path):
     nodes.start(0, [], "--found")
     nodes.write()

@@ -12,6 +12,7 @@ import pytest
 from local_cluster import children, name_and_state, wait_until
 from test_machines import HOSTS, machines  # noqa: F401
 
+import chunkwise
 from chunkwise.command import find_program
 
 
@@ -22,13 +23,15 @@ class Fleet:
         self.machines = machines
         self.running = {}
         self.options = ["--nodes=2"]
+        self.seeds = HOSTS  # With none, the others have the first.
 
     def start(self, *hosts, found=False):
-        options = ["--seed=" + ",".join(f"{host}:{self.machines.port}" for host in HOSTS)]
-        options += ["--set=node_memory_bytes=400M", "--set=workers=1", *self.options]
+        options = ["--set=node_memory_bytes=400M", "--set=workers=1", *self.options]
         for host in hosts:
-            founds = ["--found"] * (found and host == hosts[0])
-            self.running[host] = self.machines.start(host, *options, *founds)
+            seeds = self.seeds if host == HOSTS[0] else self.seeds or HOSTS[:1]
+            own = [f"--seed={seed}:{self.machines.port}" for seed in seeds]
+            own += ["--found"] * (found and host == hosts[0])
+            self.running[host] = self.machines.start(host, *options, *own)
 
     def stop(self, host):
         self.running[host].terminate()
@@ -100,13 +103,15 @@ def ranges_by_host(fleet):
         return held
 
 
-def test_a_machine_that_was_once_the_whole_log_starts_no_second_history(fleet, tmp_path):
-    fleet.options = ["--nodes=3"]
+@pytest.mark.parametrize("seeds", [HOSTS, HOSTS[:1], []], ids=["all", "itself", "none"])
+def test_a_machine_that_was_once_the_whole_log_starts_no_second_history(fleet, tmp_path, seeds):
+    fleet.options, fleet.seeds = ["--nodes=3"], []
     fleet.start(HOSTS[0], found=True)
     fleet.await_seats([3], 3)
     fleet.write(1)
     fleet.stop(HOSTS[0])
     shutil.copytree(tmp_path / HOSTS[0], tmp_path / "image")
+    fleet.seeds = seeds
     fleet.start(*HOSTS)
     fleet.await_seats([1, 2, 2], 9)
     fleet.write(2)
@@ -114,12 +119,42 @@ def test_a_machine_that_was_once_the_whole_log_starts_no_second_history(fleet, t
     shutil.rmtree(tmp_path / HOSTS[0])
     (tmp_path / "image").rename(tmp_path / HOSTS[0])
     fleet.start(HOSTS[0])
+    reason = HOSTS[1] if seeds == HOSTS else "none of its seeds is another node"
     alone = fleet.await_status(
-        HOSTS[0], lambda status: status["serving"] or HOSTS[1] in status["log"]["waiting"]
+        HOSTS[0], lambda status: status["serving"] or reason in status["log"]["waiting"]
     )
     assert not alone["serving"]
     fleet.start(*HOSTS[1:])
     assert [fleet.ids(host) for host in HOSTS] == [[1, 2]] * 3
+
+
+@pytest.mark.parametrize("seeds", [HOSTS, HOSTS[:1]], ids=["all", "itself"])
+def test_a_new_first_machine_takes_no_change_on_the_word_of_its_own_nodes(fleet, seeds):
+    fleet.options, fleet.seeds = ["--nodes=3"], seeds
+    fleet.start(HOSTS[0], found=True)
+    status = fleet.await_seats([3], 3)
+    token = (fleet.machines.folder / "keys/token").read_text()
+    for node in status["nodes"]:
+        with chunkwise.connect(node["address"], token=token) as db:
+            with pytest.raises(chunkwise.Unavailable, match="takes no change until a second node"):
+                db.create_table("t", {"id": "int"}, "id", timeout=2)
+    fleet.start(HOSTS[1])
+    fleet.write(1)
+
+
+def test_a_machine_without_seeds_comes_back_from_a_power_cut_alone_and_once_it_has_grown(fleet):
+    fleet.options, fleet.seeds = ["--nodes=3"], []
+    fleet.start(HOSTS[0], found=True)
+    fleet.await_seats([3], 3)
+    fleet.write(1)
+    fleet.cut_power(HOSTS[0])
+    fleet.start(HOSTS[0])
+    assert fleet.ids(HOSTS[0]) == [1]
+    fleet.start(HOSTS[1])
+    fleet.await_seats([2, 3], 6)
+    fleet.cut_power(*HOSTS[:2])
+    fleet.start(*HOSTS[:2])
+    assert fleet.ids(HOSTS[1]) == [1]
 
 
 def serves_beside_an_empty_machine(fleet, host):

@@ -27,10 +27,7 @@ extern "C" int open(const char* name, int flags, int mode) {
 NAMES = [f"people{n}" for n in range(8)]  # Each repair draws its source.
 
 
-@pytest.mark.parametrize(
-    "sources",
-    ["one has purged", pytest.param("none has", marks=pytest.mark.known_issue("hole-824"))],
-)
+@pytest.mark.parametrize("sources", ["one has purged", "none has"])
 def test_a_repair_copies_no_erased_record(start_cluster, tmp_path, monkeypatch, sources):
     build = ["clang++-19", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "full.so"]
     subprocess.run(build, input=NO_NEW_SEGMENTS, text=True, check=True)

@@ -89,3 +89,26 @@ def test_a_damaged_part_of_an_earlier_load_goes_with_it(start_cluster):
     os.truncate(part, part.stat().st_size - 1)
     cluster.up()
     assert people.purge() == [] and not files_with(cluster.folder, "mia_of_people")
+
+
+def test_a_node_serves_no_request_while_it_has_a_segment_that_missed_a_purge(
+    start_cluster, tmp_path, monkeypatch
+):
+    let_segments_stick(tmp_path, monkeypatch)
+    cluster = start_cluster(scrub_interval="2s", **QUICK)
+    people, folder = make_people(cluster), folder_of(cluster, 2)
+    people.purge()  # So that all is flushed.
+    hidden = {file: file.read_bytes() for file in segments_with(folder, "mia_of_people")}
+    assert hidden
+    people.delete(prefix="mia_of_people")
+    people.purge()
+    wait_until(lambda: is_done_by_all(cluster))
+
+    (folder / "stuck").touch()
+    for file, contents in hidden.items():
+        file.write_bytes(contents)
+    assert "had missed" in str(ask(cluster, "POST", "people/count", {}, node=2))
+    assert not is_done_by_all(cluster)
+    (folder / "stuck").unlink()
+    wait_until(lambda: "records" in ask(cluster, "POST", "people/count", {}, node=2))
+    assert not files_with(folder, "mia_of_people")

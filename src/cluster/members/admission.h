@@ -1,7 +1,6 @@
 // Keeps a cluster from growing where its first node could never learn, after a reboot, that its
 // disk is from before the growth. With one or two voters, only its seeds and fellow members can
-// tell it that. Also keeps a new cluster empty until they have had their say. For the node's thread
-// only.
+// tell it that. For the node's thread only.
 #pragma once
 
 #include <functional>
@@ -22,14 +21,14 @@ class Admission {
             const ClusterSettings& settings, Seeds seeds);
 
   void take_seeds_from(Seeds seeds) { seeds_ = std::move(seeds); }
+  std::vector<Address> seeds() const { return seeds_(); }
   // For a node that has joined. Halts it if it has no seeds and is not alone.
   void require_seeds(const Layout& layout) const;
-  // Why the cluster takes no change yet, if so. A first machine that was set up again looks like a
-  // new cluster's founder, and only its seeds can know of the real one.
-  std::optional<std::string> awaited_seeds(const Layout& layout) const;
 
  private:
   void check(const Address& joiner) const;
+  // Itself, and for a machine of several nodes all of its host.
+  bool is_own(const Address& node) const;
 
   Env& env_;
   const LogMember& member_;

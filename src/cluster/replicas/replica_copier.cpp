@@ -1,6 +1,7 @@
 #include "cluster/replicas/replica_copier.h"
 
 #include "base/probe.h"
+#include "storage/replica_export.h"
 
 namespace chunkwise {
 namespace {
@@ -84,10 +85,10 @@ ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, LogClient& log, Replic
       [this](const OfferLeftovers& offer) { return host_.take_offer(offer); });
   service_.serve<OpenCopy>([this](OpenCopy request) -> Task<OpenCopy::Reply> {
     co_await seal(request.table, request.keys);
-    co_return on_open(request);
+    co_return co_await on_open(request);
   });
   service_.serve<ReadCopy>([this](ReadCopy request) -> Task<Bytes> {
-    Bytes piece = on_read(request);
+    Bytes piece = co_await on_read(request);
     co_await store_.budget().pace_copy(piece.size());
     co_return piece;
   });
@@ -198,18 +199,16 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
     return std::pair(view_.is_suspect(peer), node != nullptr && view_.is_spared(*node));
   });
   std::ranges::copy(host_.offers_of(range.id), std::inserter(peers, peers.begin()));
-  std::ranges::reverse(peers);
-  std::deque<Source> left = sources(range.table, peers);
   std::string failure = "it has no other holder";
   for (KeySet gaps; !(gaps = host_.missing(range.table, range.keys)).empty();) {
     const Epoch oldest =
         view_.layout().require_range(range.id, range.version).oldest_replica(view_.trim());
-    if (left.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
+    if (peers.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
     auto copied =
-        co_await attempt(copy_from(left.front(), {range.table, gaps.intervals().front(), oldest}));
+        co_await attempt(copy_from(peers.back(), {range.table, gaps.intervals().front(), oldest}));
     host_.reconcile(range.table, range.keys);
     if (!copied) failure = copied.error().what();
-    if (!copied || host_.missing(range.table, range.keys) == gaps) left.pop_front();
+    if (!copied || host_.missing(range.table, range.keys) == gaps) peers.pop_back();
   }
 }
 
@@ -235,8 +234,8 @@ Task<> ReplicaCopier::rescue(ReplicaPtr blocked) {
   const Range& range = view_.layout().range_at(request.table, request.keys.begin);
   std::vector<NodeId> peers = range.nodes();
   std::ranges::copy(host_.offers_of(range.id), std::back_inserter(peers));
-  for (const Source source : sources(request.table, peers)) {
-    if (source.peer == view_.self() || view_.is_suspect(source.peer)) continue;
+  for (const NodeId source : peers) {
+    if (source == view_.self() || view_.is_suspect(source)) continue;
     if (!co_await attempt(copy_from(source, request))) continue;
     CW_PROBE("cluster.replica_rescued");
     host_.reconcile(request.table, request.keys);
@@ -244,23 +243,8 @@ Task<> ReplicaCopier::rescue(ReplicaPtr blocked) {
   }
 }
 
-// A peer that missed a purge still has the erased records. It may also have the last copy.
-std::deque<ReplicaCopier::Source> ReplicaCopier::sources(TableId table,
-                                                         std::span<const NodeId> peers) const {
-  const TableInfo* info = view_.layout().table(table);
-  std::deque<Source> all;
-  for (const NodeId peer : peers) {
-    if (info != nullptr && info->last_purge.epoch && !view_.is_suspect(peer))
-      all.push_back({peer, /*only_if_purged=*/true});
-  }
-  for (const NodeId peer : peers) {
-    all.push_back({peer});
-  }
-  return all;
-}
-
-Task<> ReplicaCopier::copy_from(Source source, OpenCopy request) {
-  const Address peer = view_.address_of(source.peer);
+Task<> ReplicaCopier::copy_from(NodeId source, OpenCopy request) {
+  const Address peer = view_.address_of(source);
   auto [id, state, history, layout] = co_await env_.rpc().call(peer, request, 2s);
   const NodeInfo* self = view_.layout().node(view_.self());
   // Any other node holds the trim epoch for what it lacks, or has a reservation.
@@ -269,10 +253,6 @@ Task<> ReplicaCopier::copy_from(Source source, OpenCopy request) {
   co_await log_.follow(history);
   // Otherwise this node might read the copy at a tag that the peer knows to have gone.
   if (view_.epoch() < layout) co_await with_timeout(kReadTimeout, view_.reach(layout));
-  if (source.only_if_purged && !store_.is_purged(state)) {
-    env_.rpc().notify(peer, CloseCopy{id});
-    throw Error(ErrorCode::kStale, "{} has yet to purge its copy", peer);
-  }
   state.label.keys = state.label.keys.intersect(request.keys);
   auto fetch = [this, peer, id](size_t layer, uint64_t offset, uint64_t size) -> Task<Bytes> {
     Bytes piece = co_await env_.rpc().call(peer, ReadCopy{id, layer, offset, size}, kReadTimeout);
@@ -286,35 +266,38 @@ Task<> ReplicaCopier::copy_from(Source source, OpenCopy request) {
   CW_PROBE("cluster.replica_copied");
 }
 
-ReplicaCopier::OpenedCopy ReplicaCopier::on_open(const OpenCopy& request) {
+Task<ReplicaCopier::OpenedCopy> ReplicaCopier::on_open(OpenCopy request) {
   const ReplicaPtr replica = host_.source_of(request.table, request.keys.begin);
   if (!replica || (request.all && !replica->keys().contains(request.keys)) ||
       replica->complete() < request.at_least) {
     throw Error(ErrorCode::kStale, "{} has no current copy either", env_.address());
   }
+  // The peer has finished no purge that is later than `at_least`.
+  const auto copy =
+      co_await with_timeout(kReadTimeout, store_.export_replica(replica, request.at_least));
   if (exports_.size() >= kMaxExports) {
     throw Error(ErrorCode::kOverloaded, "{} is serving too many copies", env_.address());
   }
   const uint64_t id = env_.random().nonzero();
-  const Export& opened = exports_[id] = {replica->export_state(), env_.now()};
+  exports_[id] = {copy, env_.now()};
   tasks_.spawn(expire_export(id));
-  return {id, opened.state, log_.seen(), view_.layout().version()};
+  co_return OpenedCopy{id, copy->state(), log_.seen(), view_.layout().version()};
 }
 
-Bytes ReplicaCopier::on_read(const ReadCopy& request) {
+Task<Bytes> ReplicaCopier::on_read(ReadCopy request) {
   auto found = exports_.find(request.id);
-  if (found == exports_.end() || request.layer >= found->second.state.layers.size()) {
+  if (found == exports_.end()) {
     throw Error(ErrorCode::kStale, "{} has ended the copy", env_.address());
   }
   found->second.last_read = env_.now();
-  const Image& image = *found->second.state.layers[request.layer].segment->image();
-  return Bytes(image.read(std::min<uint64_t>(request.offset, image.size()), request.size));
+  const std::shared_ptr<ReplicaExport> copy = found->second.replica;
+  co_return co_await copy->read(request.layer, request.offset, request.size);
 }
 
 void ReplicaCopier::on_close(const CloseCopy& request) {
   auto closed = exports_.extract(request.id);
   if (!closed || !request.corrupt) return;
-  const ReplicaLabel& label = closed.mapped().state.label;
+  const ReplicaLabel& label = closed.mapped().replica->state().label;
   host_.suspect_damage(label.table, label.keys);
 }
 

@@ -19,14 +19,9 @@ class ReplicaCopier {
   struct OpenCopy;
   struct ReadCopy;
   struct CloseCopy;
-  // A replica as it was when a peer began to copy it.
   struct Export {
-    ReplicaState state;
+    std::shared_ptr<ReplicaExport> replica;
     Time last_read;
-  };
-  struct Source {
-    NodeId peer;
-    bool only_if_purged = false;
   };
 
   Task<ReplicaTicket> prepare(PrepareReplica request);
@@ -38,12 +33,10 @@ class ReplicaCopier {
   Task<> fill_gaps(Range range);
   Task<> rescue_forever();
   Task<> rescue(ReplicaPtr blocked);
-  // Both are in the order in which to try them.
-  std::deque<Source> sources(TableId table, std::span<const NodeId> peers) const;
-  Task<> copy_from(Source source, OpenCopy request);
+  Task<> copy_from(NodeId source, OpenCopy request);
 
-  OpenedCopy on_open(const OpenCopy& request);
-  Bytes on_read(const ReadCopy& request);
+  Task<OpenedCopy> on_open(OpenCopy request);
+  Task<Bytes> on_read(ReadCopy request);
   void on_close(const CloseCopy& request);
   Task<> expire_export(uint64_t id);
 

@@ -1,7 +1,6 @@
 #include "io/real/machine_id.h"
 
 #include <linux/magic.h>
-#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <fstream>
@@ -32,9 +31,8 @@ std::string machine_id(const Address& own_address) {
   const bool is_own_name = number == "127.0.1.1" && number != host;
   if (number.starts_with("127.") && number != "127.0.0.1" && !is_own_name) return number;
   const std::optional<std::string> boot = boot_id();
-  struct stat network{};
-  if (!boot || stat("/proc/self/ns/net", &network) != 0) return is_own_name ? host : number;
-  return fmt::format("{:016x}", checksum(*boot, network.st_ino));
+  if (!boot) return is_own_name ? host : number;
+  return fmt::format("{:016x}", checksum(*boot));
 }
 
 }  // namespace chunkwise

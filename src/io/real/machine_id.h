@@ -15,7 +15,7 @@ std::optional<std::string> boot_id();
 // Time in which the machine was suspended counts.
 int64_t seconds_since_boot();
 
-// The same for all nodes that share a running kernel and its network interfaces. A further loopback
+// The same for all nodes that share a running kernel, in containers or not. A further loopback
 // address, such as 127.0.0.2, stands for a machine of its own. It may wait for a name's lookup.
 std::string machine_id(const Address& own_address);
 

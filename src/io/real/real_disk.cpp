@@ -22,6 +22,7 @@ Future<std::invoke_result_t<Work&>> RealDisk::submit(std::set<std::string> names
 
 void RealDisk::enqueue(const OperationPtr& operation) {
   for (const std::string& name : operation->names) {
+    arrivals_.settle(name);
     std::deque<OperationPtr>& queue = queues_[name];
     if (!queue.empty()) ++operation->queues_to_wait_in;
     queue.push_back(operation);
@@ -52,6 +53,7 @@ Duration RealDisk::longest_running() const {
 void RealDisk::finish(const Operation& operation) {
   operation.report();
   for (const std::string& name : operation.names) {
+    arrivals_.settle(name);
     std::deque<OperationPtr>& queue = queues_.at(name);
     queue.pop_front();
     if (queue.empty()) {
@@ -60,6 +62,11 @@ void RealDisk::finish(const Operation& operation) {
       start(queue.front());
     }
   }
+}
+
+bool RealDisk::is_working_on(std::string_view start_of_name) const {
+  const auto first = queues_.lower_bound(std::string(start_of_name));
+  return first != queues_.end() && first->first.starts_with(start_of_name);
 }
 
 Future<> RealDisk::append(std::string name, Bytes bytes) {

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "io/network.h"
+#include "io/real/arrival_watch.h"
 #include "io/real/folder.h"
 #include "io/real/thread_pool.h"
 
@@ -12,7 +13,9 @@ namespace chunkwise {
 class RealDisk final : public Disk {
  public:
   RealDisk(Reactor& reactor, const posix::Path& root, size_t threads)
-      : folder_(root), pool_(reactor, threads) {}
+      : folder_(root),
+        arrivals_(root, std::bind_front(&RealDisk::is_working_on, this)),
+        pool_(reactor, threads) {}
 
   Future<> append(std::string name, Bytes bytes) override;
   Future<> extend(std::string name, uint64_t size, Bytes bytes) override;
@@ -26,6 +29,7 @@ class RealDisk final : public Disk {
   Future<ImagePtr> map(std::string name) override;
   Future<std::vector<FileInfo>> list(std::string folder) override;
   Future<DiskSpace> space() override;
+  uint64_t arrivals(std::string_view folder) override { return arrivals_.count(folder); }
   Duration longest_running() const override;
 
  private:
@@ -43,10 +47,12 @@ class RealDisk final : public Disk {
   void enqueue(const OperationPtr& operation);
   void start(const OperationPtr& operation);
   void finish(const Operation& operation);
+  bool is_working_on(std::string_view start_of_name) const;
   // On one of the pool's threads.
   void run_timed(const std::function<void()>& work);
 
   Folder folder_;
+  ArrivalWatch arrivals_;
   std::map<std::string, std::deque<OperationPtr>> queues_;
   mutable std::mutex mutex_;
   std::multiset<Time> running_since_;  // Under `mutex_`.

@@ -131,6 +131,7 @@ void Drive::restore(const DiskCopy& copy) {
 void Drive::add(const DiskCopy& files) {
   for (const auto& [name, contents] : files) {
     files_[name] = {contents, contents};
+    ++arrivals_[name.substr(0, name.find('/'))];
   }
 }
 

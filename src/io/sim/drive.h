@@ -24,6 +24,7 @@ class Drive {
   ImagePtr map(const std::string& name);
   std::vector<FileInfo> list(const std::string& folder) const;
   DiskSpace space() const;
+  uint64_t arrivals(std::string_view folder) { return arrivals_[std::string(folder)]; }
 
   void crash();
   DiskCopy copy() const;
@@ -53,6 +54,7 @@ class Drive {
   Random& random_;
   DiskFaults faults_;
   std::map<std::string, File> files_;
+  std::map<std::string, uint64_t> arrivals_;
 };
 
 }  // namespace chunkwise::sim

@@ -70,6 +70,7 @@ class Process final : public Env, Disk, Marks, Network {
   Future<ImagePtr> map(std::string name) override;
   Future<std::vector<FileInfo>> list(std::string folder) override;
   Future<DiskSpace> space() override;
+  uint64_t arrivals(std::string_view folder) override { return drive_.arrivals(folder); }
   Duration longest_running() const override;
 
   std::optional<Bytes> get(const std::string& name) override;

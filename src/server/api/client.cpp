@@ -110,20 +110,38 @@ Result<HttpResponse> ApiClient::try_once(const HttpRequest& request, Duration si
   return std::move(*result);
 }
 
-Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration silence) {
+Task<> ApiClient::greet(const HttpRequest& request) {
+  // At first, only the token can tell the cluster.
+  const bool tries_token = !cluster_ && request.method != "GET";
+  const HttpRequest greeting = make_request("GET", tries_token ? "/v1/node?timeout=2" : "/health");
   const Address& node = nodes_[current_];
-  is_settled_ = false;
+  HttpResponse response;
   try {
-    if (!connection_) {
-      connection_.emplace(co_await with_timeout(kConnectTimeout,
-                                                Stream::connect(reactor_, node, credentials_.tls)));
-      // A paused node accepts connections too.
-      co_await connection_->exchange(make_request("GET", "/health"), kConnectTimeout);
-      has_been_answered_ = true;
-    }
+    connection_.emplace(
+        co_await with_timeout(kConnectTimeout, Stream::connect(reactor_, node, credentials_.tls)));
+    // A paused node accepts connections too.
+    response = co_await connection_->exchange(greeting, kConnectTimeout);
   } catch (const Error& error) {
     throw Error(ErrorCode::kStale, "{}: {}", node, error.what());
   }
+  recognise(greeting, response);
+  has_been_answered_ = true;
+  if (response.status == 401 && tries_token) throw error_in(response);
+}
+
+void ApiClient::recognise(const HttpRequest& request, const HttpResponse& response) {
+  const std::string_view named = response.header("chunkwise-cluster");
+  if ((response.status == 200 || response.status == 403) && request.target.starts_with("/v1/")) {
+    if (!cluster_ || !named.empty()) cluster_ = named;
+  } else if (cluster_ && named != *cluster_ &&
+             (response.status == 401 || (!named.empty() && !cluster_->empty()))) {
+    throw Error(ErrorCode::kStale, "{} is a node of another cluster", nodes_[current_]);
+  }
+}
+
+Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration silence) {
+  is_settled_ = false;
+  if (!connection_ || (!cluster_ && request.method != "GET")) co_await greet(request);
   Completions<HttpResponse> race;
   race.add(connection_->exchange(request, silence, [this](std::string_view body) {
     heard_at_ = scheduler_.now();
@@ -131,6 +149,7 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
   }));
   race.add(throw_if_in_vain(std::string(request.header(kAttemptHeader))));
   HttpResponse response = (co_await race.next()).result.take();
+  recognise(request, response);
   is_settled_ = response.headers.contains("chunkwise-settled");
   is_final_ = response.headers.contains("chunkwise-final");
   if (response.status != 200) throw error_in(response);
@@ -143,6 +162,7 @@ Task<bool> ApiClient::node_has(size_t node, std::string attempt) {
   const HttpRequest request = make_request("GET", fmt::format("/v1/snapshot?timeout={}&attempt={}",
                                                               to_seconds(kCheckInterval), attempt));
   const HttpResponse response = co_await connection.exchange(request, kConnectTimeout);
+  recognise(request, response);
   if (response.status == 200) co_return Json::parse(response.body).at("has_attempt");
   if (error_in(response).code() == ErrorCode::kUnavailable) throw error_in(response);
   co_return true;
@@ -182,6 +202,7 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
   bool maybe_applied = false;
   const uint64_t call = secure_random_number() | 1;
   uint64_t attempts = 0;
+  std::optional<Error> denial;
   doubts_ = {};
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
     request.headers[kAttemptHeader] = fmt::format("{}.{}", call, attempts++);
@@ -194,7 +215,11 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
     const ErrorCode code = error.code();
     const bool unanswered = code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable ||
                             code == ErrorCode::kOutcomeUnknown;
-    const bool unreached = code == ErrorCode::kStale;
+    // Until one has taken the token, a node that does not may be of another cluster.
+    const bool is_denied = code == ErrorCode::kDenied && !cluster_;
+    if (is_denied) denial = error;
+    if (denial && !cluster_ && attempts >= nodes_.size()) throw Error(*denial);
+    const bool unreached = code == ErrorCode::kStale || is_denied;
     if (is_settled_) return response.take();
     if (!unanswered && !unreached && code != ErrorCode::kUnavailable) {
       // A proxy's own error counts as internal, and may come after the node has acted.

@@ -50,6 +50,10 @@ class ApiClient {
   // After a failure, the next call goes to the next node.
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
+  // Comes first on each connection, so that no other cluster's node is sent `request`.
+  Task<> greet(const HttpRequest& request);
+  // Throws kStale if it comes from another cluster than the one that has taken the token.
+  void recognise(const HttpRequest& request, const HttpResponse& response);
   // Throws if the node is silent, or cannot reach the commit log.
   Task<bool> node_has(size_t node, std::string attempt);
   Task<HttpResponse> throw_if_in_vain(std::string label);
@@ -64,6 +68,7 @@ class ApiClient {
   uint64_t sequence_ = 0;
   size_t current_ = 0;
   size_t moves_ = 0;
+  std::optional<std::string> cluster_;  // That took the token. Release 0.5 gives no name.
   bool has_been_answered_ = false;
   bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
   bool is_final_ = false;    // And for all later ones.

@@ -144,6 +144,7 @@ Task<> ApiServer::serve_requests(HttpConnection& connection, ClientPool::Client&
       spdlog::error("a request failed: {}", error.what());
       response = error_response(Error(ErrorCode::kInternal, "{}", error.what()));
     }
+    response.headers["chunkwise-cluster"] = fmt::format("{:016x}", context_.env.cluster_id());
     client.hold(response.size());
     const std::shared_ptr<void> kept = std::move(response.kept);
     co_await connection.respond(std::move(response));
