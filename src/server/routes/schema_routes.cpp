@@ -126,7 +126,10 @@ Task<HttpResponse> set_retention(ApiCall& call) {
     const int64_t now = co_await time_for_a_rule(call, body.count("client_time", UINT64_MAX));
     const ColumnType type = table.schema.columns[column].type;
     if (type == ColumnType::kInt) check_rule_can_delete(rule);
-    if (type == ColumnType::kInt || type == ColumnType::kTimestamp) {
+    // A table that was never written needs no snapshot, which may have to wait for a second log.
+    co_await call.context.store.client().refresh(call.deadline());
+    if ((type == ColumnType::kInt || type == ColumnType::kTimestamp) &&
+        (co_await call.find_table()).first_write) {
       const ReadPoint point = co_await call.open_table();
       if (point.table.id != table.id) throw table_dropped_error();
       co_await check_no_time_is_too_early(call.context.jobs, point, rule, now);
