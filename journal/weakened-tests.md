@@ -59,12 +59,13 @@ No other line that was removed from a test since 0.4 made it less strict.
 
 ## Since release 0.5
 
-These await a second reader.
+A model that had not written these changes read them.
 
 | test | change |
 |---|---|
 | `test_under_faults.py`, all but the test of cut links | each run keeps its seed, faults and time, and then goes on for up to 240 s until it has the counts that it asserts. The minimums are the same. The checkpoint's path must now have a count above 0, where its name was enough |
-| `test_a_burst_of_large_writes_that_are_read_back…[300]`, and `test_bursts_of_large_writes_wait_for_memory` | **the tests were wrong.** They allow each request 300 s, but opened the table with the default of 30, which is the open bug hang-10. Opening now gets 300 s too, and so does the closing scan of the second, which was seen to fail after 30 s at a load of 90. **The product is no better.** The case `[30]` is as it was |
+| `test_a_burst_of_large_writes_that_are_read_back…[300]` | **the test was wrong.** It is the twin that gives reads 300 s, so as to check memory apart from the open bug hang-10, but it opened the table with the default of 30. Opening now gets 300 s too. **The product is no better.** The case `[30]` is as it was |
+| `test_bursts_of_large_writes_wait_for_memory` | its closing scan failed after 30 s at a load of 90, which is hang-10, and was given 300 s. The second reader put 30 back, as it has no twin that keeps the limit. It runs with the other bursts, last |
 | `test_ten_thousand_chunks…`, `test_a_result_past_the_nodes_room…` | marked `alone`, with the same limit of 50 ms |
 | `test_clients_check_the_name_in_a_certificate`, `test_deployment_by_hand`, `test_a_node_starts_from_the_packaged_config_file`, `test_the_deployment_examples`, `test_machines.py` | only their ports: they come from `free_ports`, which reserves them |
 | `test_a_job_that_timed_out_counts_for_its_user` | **the test was wrong.** It took 3 s on the clock for seconds of work, but at a load of 90 the job got 0.15 to 1.1 s. It now runs such jobs until the kernel has counted 2 s for the node's drivers and workers. The 3 s and the 90% stay |
