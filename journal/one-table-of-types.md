@@ -46,6 +46,7 @@ Parts that nobody asked for must not make a result large: a method's variables, 
 - `is_generated` seemed the right test for hooks that lose nothing. It also passes the `__reduce_ex__` of `Enum` and of `Counter`, as it goes by their module. A differential test of enums caught that.
 - A stand-in that raises as it is looked up seemed right for every member. Python clears such an error for `__repr__` and the comparisons, and uses the default. So a method's stand-in raises only when it is called.
 - A reference count of 2 seemed to show that nothing else holds an object's `__dict__`. In the driver a guard around `sys.getrefcount` adds its own, so every object took the slow way, and a chain of 200 was too deep. The count is now measured on a probe.
+- The function around a local one was first pickled by its name, so a result with any local method could not be picked up without its job. It is now only looked up, and the method refuses its use if it is absent.
 - A plain `object()` has a row, so it skipped the question whether it is the client's own, and came back as a copy.
 
 ## What it replaced

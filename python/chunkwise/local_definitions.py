@@ -149,9 +149,10 @@ class LocalDefinitions:
     def _is_new(self, value: Any, kind: type) -> bool:
         return id(value) in self.made and issubclass(type(value), kind)
 
-    def local_function(self, outer: Any, place: CodePlace, cells: dict[str, Any]) -> Any:
+    def local_function(self, sent: tuple[str, str], place: CodePlace, cells: dict[str, Any]) -> Any:
         name, parameters, which, count = place
-        self._require_own(outer)
+        if not isinstance(outer := self.definitions.get(sent), types.FunctionType):
+            return LeftBehind(str(name))  # The result was picked up without its job.
         codes = [*self._codes_named(outer.__code__, name).values()]
         if len(codes) != count or parameters_of(codes[which]) != parameters:
             return LeftBehind(str(name))

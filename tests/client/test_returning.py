@@ -412,6 +412,24 @@ def test_a_method_that_needs_the_table_leaves_the_fields_readable(txns):
         share.part
 
 
+def test_a_local_class_can_be_picked_up_without_its_job(txns, cluster):
+    def job(rows):
+        @dataclasses.dataclass
+        class Share:
+            count: int
+
+            def twice(self):
+                return self.count * 2
+
+        return Share(5)
+
+    submitted = txns.submit(job)
+    assert cluster.job(submitted.id, job).result().twice() == 10
+    assert (share := cluster.job(submitted.id).result()).count == 5
+    with pytest.raises(chunkwise.Refused, match="twice stayed in the cluster"):
+        share.twice()
+
+
 class Guarded:
     def __init__(self):
         self.items, self.cache = (n for n in ()), {1: 2}

@@ -332,6 +332,8 @@ class Returner:
             return local_cell, ()
 
     def _of_function(self, function: Any) -> Any:
+        if function.__globals__ is globals():  # A recipe names it.
+            return NotImplemented
         is_sent = not (self._has_source and function.__module__ == "job")
         if is_sent and (is_exported(function) or not is_of_the_job(function)):
             return NotImplemented
@@ -344,7 +346,8 @@ class Returner:
         if self._has_code_for(function):
             definition = self._outer_definitions[id(function.__code__)]
             cells = dict(zip(function.__code__.co_freevars, function.__closure__ or ()))
-            arguments = definition, self._place_of(function.__code__), cells
+            outer = definition.__module__, self._defined[id(definition)]
+            arguments = outer, self._place_of(function.__code__), cells
             return (
                 local_function,
                 arguments,
