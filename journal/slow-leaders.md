@@ -36,4 +36,13 @@ and falls by one for every 10 s in which a leader is prompt.
 | takes 1 to 2 s for each disk operation | 0.009 s | 1 |
 | is no slower than most, or two of five are down | | 0 in 30 s |
 
+On five real nodes, with the link of 256 kbit/s for 40 s (one run each, on a busy machine), the leader changed once:
+
+| | writes a second | median | worst |
+|---|--:|--:|--:|
+| before | 1.0 | 4.3 s | 12.5 s |
+| after | 23, from 28 without the fault | 0.01 s | 2.2 s |
+
+The worst is just over the target of 2 s. Those writers used all five nodes, the slow one too; writes through the other four waited at most 1.3 s.
+
 **A slow disk never held commits up**, since the followers are a majority without it. I had expected it to. It counts all the same, with a high threshold, because such a leader leaves the log no member to spare.

@@ -10,6 +10,8 @@ the leader had dialled, in 5 of 7 tries. In the other two it had dialled three o
 **Fix.** When TCP has twice sent again without an acknowledgement, the node dials a second connection. Once that is open, the first is closed, and its calls fail and are made again. A dial that fails changes nothing,
 and a paused peer's kernel still acknowledges. A connection that has just carried large messages is not closed early, since a full link loses packets on any connection.
 
-**Test.** To follow.
+With the same cut, the longest write in seven tries was then 1.1 s.
+
+**Test.** `tests/history/test_cut_connections.py`. Its first form cut one way only, and passed without the fix: two nodes that dial each other at once each send on the other's connection.
 
 **Cost.** One system call every 150 ms for each connection that is sending.
