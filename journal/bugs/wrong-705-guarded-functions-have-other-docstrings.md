@@ -21,7 +21,9 @@ A copy of the real function with another body was rejected, as CPython would fin
 So the driver refuses a job that asks for the class of such a guard, or for a docstring of the library across releases. A look at a value that is not named outright counts if the job also passes such a function around,
 other than to the library. A computed name counts as every member of its module or class.
 
-**Tests.** `test_a_guarded_function_has_its_docstring`, and the three after it.
+That first refused ordinary jobs, as a tester (a model) found: one with `default_factory=datetime.now` and any `type(error)`. So the guards of the clock are now class methods in C, like the real ones.
+
+**Tests.** `test_a_guarded_function_has_its_docstring`, and the four after it.
 
 **Cost.** None for a call.
 

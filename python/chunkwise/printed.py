@@ -8,10 +8,11 @@ from typing import Any
 from .packing.support.messages import LOG_MARK
 
 _RECORD = re.compile(re.escape(LOG_MARK) + r'(\[".*\}\])\n')
+_CUT_RECORD = re.compile(re.escape(LOG_MARK) + r".*\n(?=\[the rest .*\]\n\Z)")
 
 
 def show_printed(printed: str) -> None:
-    for number, part in enumerate(_RECORD.split(printed)):
+    for number, part in enumerate(_RECORD.split(_CUT_RECORD.sub("", printed))):
         if number % 2 == 0:
             print(part, end="")
             continue

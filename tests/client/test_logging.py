@@ -83,3 +83,12 @@ def test_a_formatted_traceback_has_the_lines_as_they_were_written(notebook, rule
     )
     notebook.compare()
     assert not notebook.raised
+
+
+def test_a_record_that_the_limit_cuts_is_not_shown(notebook, capsys):
+    needs_this_python(notebook)
+    text = listen(notebook, "root", logging.INFO, "%(message)s")
+    notebook.run(f"{HEAD}def job(rows): log.info('first'), log.info('x' * 2**20)")
+    notebook.table.run(notebook.module.job)
+    assert text.getvalue() == "first\n"
+    assert capsys.readouterr().out == "[the rest of what the job printed was dropped]\n"

@@ -253,6 +253,24 @@ def test_the_class_of_a_guarded_function_is_refused(notebook, body):
         notebook.compare()
 
 
+def test_a_job_may_carry_a_clock_as_a_default_and_look_at_classes(notebook):
+    notebook.module.allow_any_library()
+    notebook.run(
+        "from datetime import date, datetime\n@dataclass\nclass Alert:\n"
+        "    id: int\n    at: object = field(default_factory=datetime.now)\n"
+        "def kind(value, clock=date.today): return type(value).__name__, type(clock).__name__\n"
+        "def job(rows): return kind(sum(Alert(t.id, 0).id for t in rows))"
+    )
+    assert notebook.compare() == {"parallel"}
+    for used in "Alert(t.id).at", "times[t.id]", "datetime.today()", "[date.today][t.id * 0]()":
+        notebook.run(
+            "def job(rows):\n    times = collections.defaultdict(datetime.utcnow)\n"
+            f"    return [{used} for t in rows]"
+        )
+        with pytest.raises(chunkwise.Refused, match="clock"):
+            notebook.compare()
+
+
 def test_a_job_may_look_at_its_own_values_and_call_the_library(notebook):
     notebook.module.allow_any_library()
     notebook.run(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <filesystem>
 #include <functional>
 
@@ -167,16 +168,34 @@ void guard(py::handle owner, std::initializer_list<const char*> names, const cha
   }
 }
 
-void guard_dates() {
+// Jobs carry these as defaults, so each stays a class method in C, of the same class as the real
+// one.
+template <size_t kNumber>
+void guard_clock(const char* owner, const char* name) {
   // These classes are immutable from Python.
-  const py::module_ module = py::module_::import("datetime");
-  for (const auto& [owner, name] :
-       {std::pair("datetime", "now"), {"datetime", "utcnow"}, {"date", "today"}}) {
-    auto* type = reinterpret_cast<PyTypeObject*>(module.attr(owner).ptr());
-    const auto members = py::reinterpret_borrow<py::dict>(members_of_type(type));
-    members[name] = checked(PyClassMethod_New(guarded(members[name], kClock).ptr()));
-    PyType_Modified(type);
-  }
+  auto* const type = reinterpret_cast<PyTypeObject*>(library_object(owner).ptr());
+  const auto members = py::reinterpret_borrow<py::dict>(members_of_type(type));
+  static const py::handle real = py::object(members[name]).release();
+  CW_CHECK(Py_IS_TYPE(real.ptr(), &PyClassMethodDescr_Type));
+  const PyCFunctionWithKeywords call = [](PyObject* kind, PyObject* arguments, PyObject* keywords) {
+    return for_python([&] {
+      refuse_for_job(kClock);
+      const py::object bound =
+          checked(Py_TYPE(real.ptr())->tp_descr_get(real.ptr(), nullptr, kind));
+      return checked(PyObject_Call(bound.ptr(), arguments, keywords));
+    });
+  };
+  static PyMethodDef method{name, std::bit_cast<PyCFunction>(call),
+                            METH_CLASS | METH_KEYWORDS | METH_VARARGS,
+                            reinterpret_cast<PyMethodDescrObject*>(real.ptr())->d_method->ml_doc};
+  members[name] = checked(PyDescr_NewClassMethod(type, &method));
+  PyType_Modified(type);
+}
+
+void guard_dates() {
+  guard_clock<0>("datetime.datetime", "now");
+  guard_clock<1>("datetime.datetime", "utcnow");
+  guard_clock<2>("datetime.date", "today");
 }
 
 // A generator without a seed has instance attributes that hide the methods which draw from it.
