@@ -11,7 +11,8 @@ Reading every rule that counts seeds or nodes gave these:
 |---|---|---|
 | a new cluster waits for a seed, or for three nodes | it had three | a seed on another machine must join |
 | a founder whose only seed is itself waits for a second node | it had one | a node that the same command started does not count |
-| each node judged that by its own seeds | one beside the founder, with only the founder as its seed, took the change | it asks the founder, and judges alone only if that is silent |
+| each node judged that by its own seeds | one beside the founder, with only the founder as its seed, took the change | it asks the founder, and judges alone only if that counts as down |
+| the founder was the first node in the layout | another could join before it. A new test showed that by failing now and then | nobody is admitted before the founder |
 | after a reboot, such a founder needs a witness that knows the log | with three voters it "had nobody to ask", and with one its own learner answered | as the second row |
 | taking the seeds off does not help an old disk | a machine without seeds had its own nodes as seeds | a file beside the credentials says that the machine has had real ones |
 | a node without seeds admits no other, and stops in a larger cluster | the same | it may grow, and leaves that file once it has |

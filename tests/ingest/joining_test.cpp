@@ -56,5 +56,18 @@ TEST_F(Joining, TwoNodesAdmitAThirdOnlyWhileASeedIsThereToSeeIt) {
   EXPECT_EQ(layout().nodes().size(), 3);
 }
 
+using Founding = TestCluster;
+
+TEST_F(Founding, TheFounderIsTheFirstNodeThoughAnotherIsReadySooner) {
+  for (size_t index = 0; index < 2; ++index) {
+    simulator.add_node(address(index), [this, index](Env& env) {
+      return std::make_shared<StoreNode>(env, std::vector{address(0)}, settings, index == 0);
+    });
+  }
+  machine(0).disk_faults().min_delay = machine(0).disk_faults().max_delay = 200ms;
+  ASSERT_TRUE(simulator.run_until([&] { return layout().nodes().size() == 2; }, 60s));
+  EXPECT_EQ(id_of(0), NodeId{1});
+}
+
 }  // namespace
 }  // namespace chunkwise

@@ -35,6 +35,9 @@ void Admission::require_seeds(const Layout& layout) const {
 }
 
 void Admission::check(const Address& joiner) const {
+  // So that the first node is the founder, by whose seeds and machine SeedWait goes.
+  if (layout_.nodes().empty() && joiner != env_.address())
+    throw Error(ErrorCode::kUnavailable, "{} has yet to join its own cluster", env_.address());
   if (is_own(joiner) || layout_.node_at(joiner) != nullptr) return;
   const std::vector<Address> voters = member_.voters();
   const raft::Hosts hosts = member_.hosts();

@@ -45,11 +45,10 @@ Task<> SeedWait::wait(Time deadline) {
 // Others may have been given only the founder as a seed.
 Task<std::string> SeedWait::reason() {
   const NodeInfo founder = founder_of(view_.layout());
-  if (founder.id != view_.self() && !view_.is_suspect(founder.id)) {
-    auto said = co_await attempt(env_.rpc().call(founder.address, AskFounder{}, 2 * kSeedTimeout));
-    if (said) co_return said.take();
-  }
-  co_return co_await own_reason();
+  if (founder.id == view_.self() || view_.is_suspect(founder.id)) co_return co_await own_reason();
+  auto said = co_await attempt(env_.rpc().call(founder.address, AskFounder{}, 2 * kSeedTimeout));
+  if (said) co_return said.take();
+  co_return fmt::format("this cluster is new, and its founder {} does not answer", founder.address);
 }
 
 Task<std::string> SeedWait::own_reason() {
