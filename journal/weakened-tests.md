@@ -74,6 +74,25 @@ A model that had not written these changes read them.
 | `test_segments_that_fail_to_be_read_for_a_while…` | stricter: after its sleep, every node must have saved its manifest |
 | the fuzzers in CI | 50,000 inputs each from seed 1, in place of 5 s from a new seed, which gave 10,000 to 45,000. RapidCheck has seed 1. `./dev fuzz` draws new seeds for both |
 
+A second reader (a model), who wrote none of the following changes, judged them by reading.
+
+| test | verdict |
+|---|---|
+| `test_load_headers.py`, `test_load_totals.py`, `test_round_trips.py` and one test of `test_load.py` name or confirm the header | the same records are compared. **The product asks for more:** ordinary files that 0.5 loaded with `--line-column` alone now need `--header-line`. A load that is asked is run again, so these tests do not count how many are asked |
+| `test_partitions.py`: `"12"` became `"012"`, and `7.0` became `7.5` | **the product asks for more:** the old columns, postal codes and whole floats that pandas wrote, now need `types=`. The test of casts checks that advice |
+| the six expected failures of file-26 | **now a limit, with no fix.** Their successor expects the totals as records, which an earlier row of this page called a mistake. It is strict about that |
+| tests of repeated keys, and `test_the_loading_examples` | a refusal replaces a note, or they pass `--repeats last`. The large load moved to `test_repeated_keys.py` |
+| `test_stream_doubts.py`, `test_streams.py`: six tests give their topic an id or compaction | **the product stops in more cases**, and new cases expect those stops. What must go on still must, with that set-up |
+| `test_maintenance_limits.py` expects a node to be left behind, not replaced | as strict: it also needs the trim to pass the node |
+| `test_a_machine_that_was_once_the_whole_log…` founds without seeds | fair: with seeds, a lone machine now takes no write, which a new test checks. It has two more cases |
+| `plan_test`: the budget of commands has gone | so has the budget. A node's bound on copies is checked in its place |
+| `test_returning.py`: five refusals became answers | stricter. The refusal for lost entries has a new example. `re.compile` left the list of what cannot come back: run in its old form, it is no longer refused |
+| `test_overlapping_views_that_pickling_makes_are_sent` | stricter. Its old form was run, and passes too |
+| wrong-705's two expected failures expect refusals, not answers | the wrong answers have ended, but those jobs get no answer |
+| second tables' records are compared as dicts | as strict. Their type changed |
+| `test_a_unit_that_would_expire_every_record…` has an old time for 0 | fair: 0 has cases of its own |
+| the simulator has more kinds of fault | every seed's run changed, and the older faults are drawn a little less often. No bound is wider |
+
 ## Left open
 
 - **`test_a_later_purge_does_not_hide…`** failed in one of two runs of all cluster tests on a busy machine: the node answered a count while its disk was stuck. The cause is not known, nor whether it still had the record.

@@ -1,4 +1,4 @@
-"""Dicts and sets by the leading key that are only looked into; see src/collections/lazy/lookups.h."""
+"""Dicts and sets by the leading key that are only looked into (src/collections/lazy/lookups.h)."""
 
 import functools
 import pickle
