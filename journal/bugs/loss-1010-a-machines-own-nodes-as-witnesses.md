@@ -33,6 +33,9 @@ Only if every seed proves to be on the founder's machine is the cluster meant to
 **Tests.** In `test_machine_faults.py`, the three on a machine that was the whole log, is new, or has no seeds. `test_nodes_that_are_started_by_hand_beside_the_founder` in `test_founding.py`.
 The first of them wrote to a lone machine whose seeds had never run, which is this bug. It now makes that write before the machine has seeds, and goes on as before.
 
+That test also timed out once, on the old build. A member whose log lags another of its own machine said that it had an old disk, and did not name the seeds that all were waiting for. I inferred that as the cause,
+and `AMemberThatLagsItsOwnMachineStillNamesWhomItAwaits` shows the message. It names them now.
+
 **Cost.** A lone machine that names itself as a seed takes no first table, and waits after a reboot. Containers of one host take their first table once all their seeds have run. While a cluster has no table, a change costs one call to the founder.
 
 **Left,** as limits: a first machine that is set up again together with one of its seeds, or with any new machine if it is its own only seed.

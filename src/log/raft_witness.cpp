@@ -154,10 +154,14 @@ std::string Raft::way_out() const {
 
 std::string Raft::doubts() const {
   if (needs_witnesses() && standing_ == Standing::kDoubtful) {
+    std::string behind;
     for (const auto& [witness, testimony] : witnesses_) {
       if (testimony.last <= log_.position() && testimony.committed <= log_.last()) continue;
-      return fmt::format("{} has an old disk: {} has seen more of the log. {}", self(), witness,
-                         way_out());
+      behind = fmt::format("{} has an old disk: {} has seen more of the log. {}", self(), witness,
+                           way_out());
+      // One of three may lag the others of its machine, and that is not what they all wait for.
+      if (log_.membership().voters().size() <= 2 || hosts_(witness) != hosts_(self()))
+        return behind;
     }
     const std::string rebooted = fmt::format(
         "{} was rebooted and cannot vouch for its disk, which may be from before others joined",
@@ -172,6 +176,7 @@ std::string Raft::doubts() const {
              "nodes, and give it one as a seed. Only if no other ever joined it does `trust-disks` "
              "lose nothing; a node or machine that is to stay alone should then run without seeds";
     }
+    if (!behind.empty()) return behind;
   }
   if (log_.last() >= known_committed()) return "";
   const auto is_emptied = [&](const auto& witness) {

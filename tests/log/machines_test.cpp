@@ -145,6 +145,18 @@ TEST_P(SharedMachines, OneWithThreeNamesStartsNoSecondHistory) {
   EXPECT_THAT(log->contents(30s), Contains("later"));
 }
 
+TEST_P(SharedMachines, AMemberThatLagsItsOwnMachineStillNamesWhomItAwaits) {
+  start(3, "aaab");
+  log->node(1).kill();
+  log->write("without one");
+  cut_power("ab");
+  power_on("a");
+  log->simulator.run_for(10s);
+  for (size_t member = 0; member < 3; ++member) {
+    EXPECT_THAT(log->member(member).status().waiting, HasSubstr("until it hears from b:3"));
+  }
+}
+
 TEST_P(SharedMachines, OneWithThreeNamesAndNoOtherSurvivesAPowerCut) {
   start(3, "ABC");
   log->write("before");
