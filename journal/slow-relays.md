@@ -23,12 +23,37 @@ This deletes the chunk that went ahead on trust, and the list of paced tables in
 
 | for 10 s | before | after |
 |---|--:|--:|
-| the leader's link has 150 ms of delay | 35 / 3.7 | 1.5 / 1.9 |
-| the passing follower's | 42 / 4.2 | 0.54 / 0.24 |
-| a relay's | 0.99 / 0.33 | 0.24 / 0.34 |
-| a plain node's | 3.6 / 1.3 | 1.4 / 0.99 |
-| both relays of a cell have an eighth of their speed | 2.1 / 1.9 | 0.66 / 1.2 |
+| the leader's link has 150 ms of delay | 35 / 3.7 | 1.3 / 1.6 |
+| the passing follower's | 42 / 4.2 | 0.35 / 0.20 |
+| a relay's | 0.99 / 0.33 | 0.64 / 0.36 |
+| a plain node's | 3.6 / 1.3 | **2.1** / 1.3 |
+| the leader has an eighth of its speed | | 1.0 / 1.1 |
+| its disk takes 1 to 2 s | | 0.33 / 0.26 |
+| a relay has an eighth of its speed | 2.1 / 0.35 | 0.21 / 0.37 |
+| both relays of a cell have | 2.1 / 1.9 | 1.9 / 1.4 |
 | no fault: the median write, in ms | 43 | 36 |
+
+One seed says little about the longest wait: builds that differed in other things gave 0.66 to 1.9 s for both relays, and 1.4 to 2.1 s for the plain node. **The plain node misses the target of 2 s.**
+Nothing passes it over, and it doubles the median write. I take that for [vouching](vouching-at-any-size.md), but did not trace it.
+
+Each change by itself, with both relays at an eighth, on a build with a switch for each. Its "none" waits for the credit of every chunk, which 0.5 did not. Times are in ms.
+
+| | write p50 / p99 / longest | job p50 / longest |
+|---|--:|--:|
+| none | 551 / 1,846 / 2,318 | 148 / 1,347 |
+| commits skip the relays | 47 / 1,624 / 1,814 | 86 / 1,827 |
+| relays are replaced | 58 / 1,479 / 1,736 | 84 / 1,255 |
+| credit only when scarce | 72 / 1,581 / 1,879 | 91 / 1,432 |
+| all three | 40 / 475 / 655 | 68 / 1,165 |
+
+On 500 nodes with 250 batches a second, 0.5's code against this, once connections are warm:
+
+| | write p50 / p99, ms | the leader is killed: longest write / job | its link is slow | the passing follower's core |
+|---|--:|--:|--:|--:|
+| before | 46 / 67 | 1.8 / 1.6 s | | 65% |
+| after | 35 / 53 | 1.4 / 1.5 s | 1.8 / 1.8 s | 68%, and a connection for each node that writes |
+
+Nothing was run with slow nodes on more than 500.
 
 ## What failed
 
@@ -40,7 +65,7 @@ This deletes the chunk that went ahead on trust, and the list of paced tables in
   That gained less than I expected: the longest job went from 2.6 to 2.2 s at a quarter of the relays' speed, and from 2.1 to 1.2 s at an eighth.
 - **Credit cut writes to a third before the relays were replaced,** and reopened by steps. Lateness now does not narrow the window for 5 s after a replacement. That took the longest write only from 2.6 to 2.3 s.
   Ignoring the cell for that time was not built: if it is slow as a whole, it would then have to work off all of that backlog.
-- **A node that was passed over got clients and vouching,** as it was no longer a relay. It stays spared: the longest write with its link slow went from 1.2 to 0.24 s.
+- **A node that was passed over got clients and vouching,** as it was no longer a relay. It stays spared: the p99 of writes with its link slow went from 0.89 to 0.11 s.
 
 ## A whole cell that is slow
 
@@ -50,4 +75,4 @@ becomes a suspect, and jobs wait up to 4.7 s.
 **At an eighth of its speed the same failure shows, and it is not the write path's.** Within 5 s no write commits, and no relay has yet been replaced, but the cell's queues go on growing to 3 s. In each half second
 its 29 nodes then send 1,300 messages for shares of jobs, 900 asking after orders, 900 for pings, and 50 for deliveries. Pings time out, so every holder counts as silent, and `jobs/gather.cpp` asks another for each silent or stuck one.
 Unlike those for slow holders, these hedges have no budget, and ten more jobs arrive each second. The simulator's one queue, in which a ping overtakes nothing, makes it worse than machines would.
-That run did not end in the five minutes of processor-starved time that I gave it, so I do not know whether it recovers. The cure to try is one budget for all of a cell's hedges. It is not built.
+I ended that run after five minutes on a busy machine, so I do not know whether it recovers once the cell is quick again. The cure to try is one budget for all of a cell's hedges. It is not built.
