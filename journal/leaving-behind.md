@@ -42,6 +42,18 @@ A test of this first failed with 43 copies for 8 ranges. I blamed a copy that is
 A zone that is silent is more likely cut off than destroyed, and the other two would have to take half as much again. So its ranges wait for `replace_zone_after`. Only that holder is excused: a range that loses another is repaired at once, and the log's seats move as before.
 A failure domain counts as a zone from eight nodes and a tenth of the cluster, because by default every machine is a domain.
 
+## Figures
+
+`simulate_scale 255 load lose-zone --domains 3 --ranges-per-node 50 --range-bytes 4096 --keep-ranges --max-untrimmed-bytes 16000000 --seconds 150 --slowness 0.1 --jobs 1 --batches 100 --batch-bytes 16000 --longest-phase 400 --longest-wait 200`, one seed.
+It takes 19 minutes of processor time and 5 GB. It was not run on more nodes.
+
+| | writes | jobs | afterwards |
+|---|---|---|---|
+| before | stopped at the quota; the run failed when one had waited for 60 s | | |
+| now | all 16,083 taken: p50 13 ms, p99 91 ms, longest 1.7 s, as the zone came back | all 140 exact; longest 0.8 s | all 13,005 ranges whole within 12 s, each copied once |
+
+There were also 2,983 moves. I took them for repairs that should have waited, but 48 nodes make 217 with an outage of a minute and 229 with none: they even out the load's ranges.
+
 ## What went
 
 Parking of ranges that have their majority, and all that the balancer did when "pressed": dropping holders, ending a maintenance early, and a shorter patience. Parking stays for ranges without a majority, whose writes have no other two copies.
