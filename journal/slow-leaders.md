@@ -45,4 +45,6 @@ On five real nodes, with the link of 256 kbit/s for 40 s (one run each, on a bus
 
 The worst is just over the target of 2 s. Those writers used all five nodes, the slow one too; writes through the other four waited at most 1.3 s.
 
+Another developer (a model) tried 1 Mbit/s with a long queue. The leader kept its post there, and every wait was 0.12 s in place of 0.01.
+
 **A slow disk never held commits up**, since the followers are a majority without it. I had expected it to. It counts all the same, with a high threshold, because such a leader leaves the log no member to spare.
