@@ -47,6 +47,8 @@ Parts that nobody asked for must not make a result large: a method's variables, 
 - A stand-in that raises as it is looked up seemed right for every member. Python clears such an error for `__repr__` and the comparisons, and uses the default. So a method's stand-in raises only when it is called.
 - A reference count of 2 seemed to show that nothing else holds an object's `__dict__`. In the driver a guard around `sys.getrefcount` adds its own, so every object took the slow way, and a chain of 200 was too deep. The count is now measured on a probe.
 - The function around a local one was first pickled by its name, so a result with any local method could not be picked up without its job. It is now only looked up, and the method refuses its use if it is absent.
+- An independent tester (a model) compared 450 ordinary pairs of a value and a path with the last release. A constant factory had become a function of the client's own, which refused arguments but could not come back from the next job. It is a `partial` of `deepcopy` again.
+  The items of a dict were refused for its factory, and a frozen local dataclass with slots could not be copied.
 - A plain `object()` has a row, so it skipped the question whether it is the client's own, and came back as a copy.
 
 ## What it replaced
@@ -72,7 +74,7 @@ Seconds for a whole job on one node with two workers, the best and the worst of 
 | 300,000 different NaNs, by CPython's pickler | 0.05-0.09 | 0.9-1.7 |
 | 50,000 caught errors | 0.27-0.33 | 1.2-2.3 |
 
-The reducer is now Python and was C++, yet it is no slower: it decides once for each type what the old one asked of every object. Errors cost more, as they now bring their fields and frames.
+The reducer is now Python and was C++, yet it is no slower: it decides once for each type what the old one asked of every object. Objects with their own `__getstate__` took nearly three times as long in a tester's run, as each attribute is looked through first. Errors cost more, as they now bring their fields and frames.
 So do NaNs that neither fast writer takes: each is named, so that one which is met twice stays one key. A recipe for each took 1.9 s, and its bits as a persistent id half of that.
 
 ## Test

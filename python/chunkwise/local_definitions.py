@@ -68,10 +68,11 @@ def _refuse_mapping(*_given: Any) -> NoReturn:
 
 
 def view_alone(base: Any, part: str, items: list[Any]) -> Any:
-    """A dict's keys or values without the rest of it, which its `mapping` would show."""
-    if base not in (dict, collections.OrderedDict) or part not in ("keys", "values"):
+    """A view of a dict without the rest of it, which its `mapping` would show."""
+    if base not in (dict, collections.OrderedDict) or part not in ("items", "keys", "values"):
         raise Refused("the job's result holds a malformed view")
-    hollow = type("dict", (base,), {})(zip(items, items) if part == "keys" else enumerate(items))
+    entries: Any = {"items": items, "keys": zip(items, items), "values": enumerate(items)}[part]
+    hollow = type("dict", (base,), {})(entries)
     names = "__or__ __repr__ __ror__ __eq__ copy get items values".split()
     # An OrderedDict's views look up what they show.
     names += ["__getitem__"] * (base is dict or part == "keys")
@@ -80,18 +81,13 @@ def view_alone(base: Any, part: str, items: list[Any]) -> Any:
     return getattr(base, part)(hollow)
 
 
-def _constant(value: Any, /, *given: Any, **keywords: Any) -> Any:
-    if given or keywords:
-        _refuse_use("a function that takes arguments")
-    return copy.deepcopy(value)
-
-
 def factory(copier: Any, value: Any = None) -> Any:
     if copier is NotImplemented:
         return LeftBehind(str(value))
     if copier is not copy.deepcopy:
         raise Refused("the job's result holds a functools.partial; return plain data")
-    return functools.partial(_constant, value)
+    # The keyword makes an error of any argument. It can be pickled, and sent to the next job.
+    return functools.partial(copy.deepcopy, value, memo=None)
 
 
 def named_tuple(name: str, fields: Iterable[str]) -> type:
@@ -120,6 +116,9 @@ def _make_dataclass(kind: Any, options: dict[str, bool], fields: list[Any]) -> N
     for name, _, given in fields:
         type.__setattr__(kind, name, dataclasses.field(**given))
     dataclasses.dataclass(kind, **options)
+    if slots and options["frozen"]:  # As `slots=True` does, or nothing could copy its objects.
+        for name in "getstate", "setstate":
+            type.__setattr__(kind, f"__{name}__", vars(dataclasses)[f"_dataclass_{name}"])
     for slot in slots.items():
         type.__setattr__(kind, *slot)
 

@@ -430,6 +430,53 @@ def test_a_local_class_can_be_picked_up_without_its_job(txns, cluster):
         share.twice()
 
 
+def test_the_items_of_a_dict_come_back_without_a_factory_that_cannot(txns):
+    def job(rows):
+        numbers = collections.defaultdict(itertools.count().__next__)
+        return [numbers[t.name] for t in rows] and numbers.items()
+
+    ours, theirs = both(txns, job)
+    assert list(ours) == list(theirs) and next(iter(theirs)) in ours
+    with pytest.raises(chunkwise.Refused, match="dict behind a view"):
+        ours.mapping["new"]
+
+
+def test_a_factory_of_objects_outlasts_a_change_to_another_global(txns):
+    def job(rows):
+        TOTALS["seen"] = len(rows)
+        return collections.defaultdict(lambda: Rule(1))
+
+    assert vars(txns.run(job)["new"]) == {"limit": 1, "hits": []}
+
+
+def frozen_with_slots(rows):
+    @dataclasses.dataclass(frozen=True, slots=True)
+    class Share:
+        count: int
+
+    return {"old": Share(1)}
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        lambda rows: collections.defaultdict(lambda: 0),
+        lambda rows: collections.defaultdict(lambda: collections.defaultdict(int)),
+        lambda rows, n=2: collections.defaultdict(lambda: [0] * n),
+        frozen_with_slots,
+    ],
+)
+def test_a_result_can_be_given_to_the_next_job_and_returned_again(txns, first):
+    def second(rows, found):
+        found["seen"] = len(rows)
+        return found
+
+    ours = txns.run(second, found=copy.deepcopy(txns.run(first)))
+    theirs = second(range(200), first([]))
+    name = "old" if "old" in theirs else "new"
+    assert repr((ours[name], ours["seen"])) == repr((theirs[name], theirs["seen"]))
+
+
 class Guarded:
     def __init__(self):
         self.items, self.cache = (n for n in ()), {1: 2}

@@ -38,7 +38,7 @@ from .support.recipes import (
     needs_mending,
     needs_recipe,
     own_recipe,
-    whole_recipe,
+    whole_recipes,
 )
 from .support.rows import fill_extras, is_plain_class, own_pickle, recipe_of, row_of, with_extras
 
@@ -202,7 +202,7 @@ def _recipe_maker(kind: type, home: str) -> Callable[[Any], Any]:
         usual = mended_recipe
     if not has_own_hooks(kind):
         return usual
-    return functools.partial(same_recipe, functools.partial(whole_recipe, usual, _can_pickle))
+    return functools.partial(same_recipe, whole_recipes(kind, usual, _can_pickle))
 
 
 class Pickler(pickle.Pickler):

@@ -277,8 +277,6 @@ def has_own_new(kind: type) -> bool:
 def _stands_for_itself(value: Any) -> bool:
     """Whether its own recipe finds this very object again, as in a registry."""
     kind = type(value)
-    if own_hooks(kind) <= {"__getstate__", "__setstate__"} and kind not in copyreg.dispatch_table:
-        return False
     try:
         if isinstance(recipe := own_pickle(value), str):
             return True
@@ -293,16 +291,27 @@ def _stands_for_itself(value: Any) -> bool:
         return False
 
 
-def whole_recipe(usual: Callable[[Any], Any], crosses: Callable[[Any], bool], value: Any) -> Any:
-    """For an object whose class `has_own_hooks`. What they give may not be all, so the `usual`
-    recipe, which asks them, serves only where the attributes as they are will not do."""
+def whole_recipes(
+    kind: type, usual: Callable[[Any], Any], crosses: Callable[[Any], bool]
+) -> Callable[[Any], Any]:
+    """For a class that `has_own_hooks`. What they give may not be all, so the `usual` recipe, which
+    asks them, serves only where an object's attributes as they are will not do."""
+    has_maker = own_hooks(kind) - {"__getstate__", "__setstate__"} or kind in copyreg.dispatch_table
+    may_ignore_hooks = is_open(kind) and not keeps_hash(kind)
+
+    def recipe_for(value: Any) -> Any:
+        if has_maker and _stands_for_itself(value):
+            return own_pickle(value)
+        lost = [name for name, part in state_of(value) if not crosses(part)]
+        if may_ignore_hooks and not lost:
+            return own_recipe(value, asks_hooks=False)
+        return _with_restored(value, usual(value), lost)
+
+    return recipe_for
+
+
+def _with_restored(value: Any, recipe: Any, lost: list[str]) -> Any:
     kind, state = type(value), state_of(value)
-    if _stands_for_itself(value):
-        return own_pickle(value)
-    lost = [name for name, part in state if not crosses(part)]
-    if not lost and is_open(kind) and not keeps_hash(kind):
-        return own_recipe(value, asks_hooks=False)
-    recipe = usual(value)
     recipe = own_pickle(value) if recipe is NotImplemented else recipe
     maker, arguments, given, items, pairs, fill = (*recipe, None, None, None, None)[:6]
     if fill is None:

@@ -49,7 +49,7 @@ from .recipes import (
     needs_mending,
     needs_recipe,
     own_recipe,
-    whole_recipe,
+    whole_recipes,
 )
 from .rows import (
     NoRow,
@@ -196,6 +196,8 @@ class Returner:
             return self._of_class
         if kind is FunctionType:
             return self._of_function
+        if kind is functools.partial:
+            return self._of_partial
         if kind is CellType:
             return self._of_cell
         if kind.__module__ == __name__ or _is_named_routine(kind):
@@ -216,7 +218,7 @@ class Returner:
         elif needs_mending(kind, self._sent.lost_hashes.may_be_in(kind)):
             way = mended_recipe
         if has_own_hooks(kind):
-            way = functools.partial(whole_recipe, way, lambda part: self._crosses(part, math.inf))
+            way = whole_recipes(kind, way, lambda part: self._crosses(part, math.inf))
         if way is _as_it_is:
             return _way_when_bare(kind)
         return lambda value: self._checked(value, way(value))
@@ -266,7 +268,8 @@ class Returner:
     def _of_view(self, view: Any) -> Any:
         """The keys of a dict may be asked for because its values are large, or cannot come back."""
         method, (mapping,) = recipe_of(view)
-        if method.__name__ == "items" or self._crosses(mapping, _ROOM_OF_VIEWS):
+        is_whole = method.__name__ == "items" and type(mapping) is dict
+        if is_whole or self._crosses(mapping, _ROOM_OF_VIEWS):
             return method, (mapping,)
         return view_alone, (method.__objclass__, method.__name__, list(view))
 
@@ -324,6 +327,13 @@ class Returner:
         self.has_made_class = True
         computed = [vars(kind).get(name) for name in self._computed_fields(kind)]
         return recipe_of_class(kind, [each for each in computed if _getter_of(each)], self._keep)
+
+    def _of_partial(self, partial: Any) -> Any:
+        """Only the factory that an earlier result had comes back."""
+        is_copier = partial.func is copy.deepcopy and len(partial.args) == 1
+        if not is_copier or partial.keywords not in ({}, {"memo": None}) or vars(partial):
+            return self._refuse(partial)
+        return functools.partial, (copy.deepcopy, *partial.args)
 
     def _of_cell(self, cell: Any) -> Any:
         try:
@@ -402,7 +412,8 @@ class Returner:
             return None
         try:
             first = function()
-            if not self._crosses(first) or not self._are_twins(first, function()):
+            # In this order, as what the second has seen gets another recipe.
+            if not self._are_twins(first, function()) or not self._crosses(first):
                 return None
         except MemoryError:
             raise
