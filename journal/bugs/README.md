@@ -200,6 +200,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - file-23: [Repeated titles that loaded, and records taken for a second header](file-23-repeated-titles.md)
 - file-24: [A first record taken for the header](file-24-a-first-record-taken-for-the-header.md)
 - file-25: [Reports whose totals, remarks or second tables loaded](file-25-reports-whose-totals-loaded.md)
+- loss-1300: [`--header-line` took the first record of a later file](loss-1300-one-header-line-for-all-files.md)
+- file-1301: [Round payments were taken for totals](file-1301-round-payments-taken-for-totals.md)
 - file-26: [Totals without a word, and ruled lines](file-26-totals-without-a-word.md)
 - file-27: [A survey's questions loaded, and skipping dropped a record](file-27-second-headers-and-titles.md)
 - file-28: [Prices, spans, versions and subtotals that were misread](file-28-values-that-changed-their-meaning.md)

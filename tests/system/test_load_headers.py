@@ -439,3 +439,9 @@ def test_a_first_record_of_words_loads_once_the_columns_are_named(load):
 def test_a_header_that_may_be_a_record_is_asked_about(load, text, line, records):
     assert "--header-line" in load(text, KEYLESS)
     assert load(text, f"{KEYLESS} --header-line {line}") == records
+
+
+def test_agreeing_to_one_header_takes_no_record_of_a_later_file(confirm):
+    """As `split` leaves them: only the first part has the header."""
+    parts = ["day,name,sum\n2026-01-01,Ann,5\n", "2026-01-02,Bob,6\n2026-01-03,Cy,7\n"]
+    assert "1.csv, line 1: " in confirm(parts, KEYLESS)

@@ -544,3 +544,11 @@ def test_a_sum_of_few_whole_numbers_before_its_word_stops_the_load(load, text, l
     assert f"line {line}: " in load(text, KEYLESS)
     loaded = load(text, f"{KEYLESS} --totals {line}")
     assert [row[-1] for row in loaded] == ["A", "B"], loaded
+
+
+def test_a_round_payment_to_a_shop_called_total_is_a_record(load):
+    rows = [("Inn", 100), ("Bar", 25), ("Inn", 5), ("Bar", 5), ("Total Wine", 10), ("Inn", 50)]
+    lines = [f"{n},2026-01-0{n},{shop},{paid}.00\n" for n, (shop, paid) in enumerate(rows, 1)]
+    loaded = load("id,day,shop,amount\n" + "".join(lines), "--key=id")
+    assert isinstance(loaded, list), loaded
+    assert [record[2:] for record in loaded] == rows

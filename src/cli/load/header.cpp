@@ -289,6 +289,7 @@ class HeaderFinder {
     }
     // The reader says what is wrong with a malformed one.
     if (is_header && options_.header_line == 0 && !best.row->malformed) check_nothing_is_lost(best);
+    if (is_header && options_.header_line != 0) check_later_file(best);
     return describe(best);
   }
 
@@ -423,12 +424,7 @@ class HeaderFinder {
     // Any row of words may be a record, as "Pending,Zoe,Withheld" above "2026-01-02,Ann,5". A load
     // with no key at all is asked for one.
     const bool is_like_a_record = has_a_records_value(best);
-    if (!is_like_a_record && (options_.line_column.empty() ||
-                              std::ranges::any_of(filled_fields(*best.row), [&](const auto& field) {
-                                return is_spoken_of(field);
-                              }))) {
-      return;
-    }
+    if (!is_like_a_record && (options_.line_column.empty() || has_a_spoken_name(*best.row))) return;
     const std::string doubt =
         is_like_a_record
             ? "this looks like a record as much as a header"
@@ -437,6 +433,21 @@ class HeaderFinder {
     throw LineError(line, fmt::format("{}; say --header-line {} if it is the header, or name the "
                                       "columns with --columns if the file has none",
                                       doubt, line));
+  }
+
+  // --header-line is for every file, but `split` leaves the header in the first alone.
+  void check_later_file(const Candidate& best) const {
+    if (best.is_named || !names_.has_named_a_file() || has_a_spoken_name(*best.row)) return;
+    throw LineError(best.row->line,
+                    fmt::format("\"{:.100}\" has no column of the earlier files, so it may be a "
+                                "record; load a file without a header by itself, with --columns, "
+                                "or give one of these columns a --type if it is a header",
+                                fmt::to_string(fmt::join(best.row->fields, ", "))));
+  }
+
+  bool has_a_spoken_name(const SampledRow& row) const {
+    return std::ranges::any_of(filled_fields(row),
+                               [&](const auto& field) { return is_spoken_of(field); });
   }
 
   // By the table, an earlier file or an option.

@@ -44,6 +44,7 @@ class ColumnNames {
   // Once all files have been named.
   void require_all_renamed() const;
   bool is_known(std::string_view heading) const;
+  bool has_named_a_file() const { return !spellings_.empty(); }
   // With `keep_case`, a heading that is a good name stays as it is.
   std::string resolve(std::string_view heading, bool keep_case) const;
 

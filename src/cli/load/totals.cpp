@@ -369,6 +369,14 @@ void TotalsFinder::check_small_group(Fields fields, Suspect& row) {
 // match some run by chance, so then all the row's must, and it may have nothing else of its own.
 bool TotalsFinder::sums_a_run(Fields fields, const Suspect& row) const {
   if (!row.label_place || row.line == first_.line) return false;
+  // Round payments match too, but come with their own id, and a date or a text.
+  const auto is_own_id = [&](size_t place) {
+    return in_key_[place] && hash_of(fields[place]) != habits_[place].last_hash;
+  };
+  if (row.has_text && !row.is_alone && !is_unlike_records(row) &&
+      std::ranges::any_of(row.numbers, is_own_id)) {
+    return false;
+  }
   std::vector<size_t> amounts = row.numbers;
   std::erase_if(amounts, [&](size_t place) { return in_key_[place]; });
   const auto matches = [&](size_t place) { return is_run_above(fields[place], place, 2); };
