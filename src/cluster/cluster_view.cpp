@@ -156,16 +156,12 @@ const std::vector<const Range*>& ClusterView::ranges_without_majority() const {
 }
 
 std::vector<const Range*> ClusterView::ranges_without_majority(const std::set<NodeId>& down) const {
-  std::vector<const Range*> ranges;
-  for (const NodeId node : down) {
-    for (const Range* range : layout_.ranges_on(node)) {
-      std::vector<NodeId> lost = range->nodes();
-      std::erase_if(lost, [&](NodeId holder) { return !down.contains(holder); });
-      const size_t up = range->holders.size() - lost.size();
-      if (lost.front() == node && up < majority_of(range->holders.size())) ranges.push_back(range);
-    }
-  }
-  return ranges;
+  if (down.empty()) return {};
+  return layout_.ranges_held_by([&](std::span<const NodeId> holders) {
+    const auto up =
+        std::ranges::count_if(holders, [&](NodeId node) { return !down.contains(node); });
+    return std::cmp_less(up, majority_of(holders.size()));
+  });
 }
 
 std::vector<Address> ClusterView::suspects_of(const Range& range) const {

@@ -32,6 +32,12 @@ struct AskCredit {
   CW_FIELDS(table, least, wanted)
 };
 
+// Likewise, but at once. For people: which writes need credit now, and why.
+struct AskWhyCreditIsScarce : Empty {
+  static constexpr std::string_view kMethod = "cluster.ask_why_credit_is_scarce";
+  using Reply = std::vector<std::string>;
+};
+
 class CreditBank {
  public:
   CreditBank(const ClusterState& state, const ClusterSettings& settings)

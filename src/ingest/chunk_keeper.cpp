@@ -19,6 +19,11 @@ std::vector<std::vector<CommittedChunk>> in_calls(std::vector<CommittedChunk> ch
   return calls;
 }
 
+bool is_unfit(const Census& census, const NodeInfo& node) {
+  const NodeReport* report = census.report(node);
+  return report != nullptr && (report->disk_failing || report->cut_off);
+}
+
 }  // namespace
 
 ChunkKeeper::ChunkKeeper(Env& env, const LogMember& member, const ClusterState& state,
@@ -272,12 +277,12 @@ ChunkKeeper::Trust ChunkKeeper::trust_in(NodeId holder) const {
 
 bool ChunkKeeper::can_store(const NodeInfo& node) const {
   return census_.silence(node.id, env_.now()) <= settings_.suspect_after() &&
-         !census_.is_failing(node);
+         !is_unfit(census_, node);
 }
 
 bool ChunkKeeper::is_leaving(NodeId node) const {
   const NodeInfo* info = state_.layout().node(node);
-  return info == nullptr || info->draining || census_.is_failing(*info) ||
+  return info == nullptr || info->draining || is_unfit(census_, *info) ||
          census_.absence(node, env_.now()) > settings_.rehome_after;
 }
 

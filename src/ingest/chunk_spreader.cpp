@@ -119,8 +119,8 @@ bool ChunkSpreader::send_to_another() {
     // them all late, and so gets more of them shunned.
     const bool makes_offers = wants_relay && !is_unwanted && info.takes_data() &&
                               health_.state(node) < PeerState::kSilent;
-    return std::tuple(!view_.can_store(node), spread.lack(), !makes_offers, health_.state(node),
-                      !info.takes_data() || info.maintenance, is_unwanted,
+    return std::tuple(!view_.can_store(node), spread.lack(), bool{info.left_behind}, !makes_offers,
+                      health_.state(node), !info.takes_data() || info.maintenance, is_unwanted,
                       wants_relay && info.address != home);
   };
   // A further copy goes where it will be quick.

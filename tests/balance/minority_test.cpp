@@ -72,7 +72,7 @@ class Minority : public testing::Test {
         records.columns[1].append(value_of(number, batches + 1));
       }
       WriteRequest request{table, {WriterId{1}, batches + 1}, WriteBatch::make(schema, records)};
-      newest = simulator.run_on(node(0), store().write(std::move(request), soon()));
+      newest = simulator.run_on(node(writer), store(writer).write(std::move(request), soon()));
       ++batches;
       simulator.run_for(500ms);
     }
@@ -136,6 +136,7 @@ class Minority : public testing::Test {
   const Schema schema = Schema::make({{"key"}, {"value"}}, {"key"});
   Simulator simulator{1};
   TableId table;
+  int writer = 0;
   uint64_t batches = 0;
   Epoch newest;
 };
@@ -212,6 +213,31 @@ TEST_F(Minority, ANodeThatIsBackHasTimeToCopyItsRanges) {
   write_for(5s);
   expect_whole();
   EXPECT_EQ(probe_counter("cluster.replica_copied") - copies, 8U);
+}
+
+TEST_F(Minority, ANodeThatReachesOnlyTheLeaderGetsNoMoreRanges) {
+  settings.cluster.max_untrimmed_bytes = 1 << 30;
+  start(7, 7, 20);
+  const int alone = victim(7);
+  for (int index = 0; index < 7; ++index) {
+    if (index == alone || store(index).member().is_leader()) continue;
+    simulator.cut(node(alone).address(), node(index).address());
+    simulator.cut(node(index).address(), node(alone).address());
+  }
+  // So the leader does not have every chunk.
+  for (writer = 0; writer == alone || store(writer).member().is_leader();) {
+    ++writer;
+  }
+  write_for(120s);
+  EXPECT_FALSE(store().view().is_suspect(info(alone).id));
+  EXPECT_TRUE(info(alone).left_behind);
+  create("later", 20);
+  write_for(20s);
+  EXPECT_EQ(layout().count_on(info(alone).id), 0U);
+  expect_whole();
+  simulator.heal();
+  write_for(10s);
+  EXPECT_FALSE(info(alone).left_behind);
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ TEST(Simulation, EveryPromiseIsKept) {
   }
   if (kSanitized) return;
   for (const char* probe : {"balance.dedicated",
-                            "balance.holder_given_up",
+                            "balance.changes_joined",
                             "balance.merge",
                             "balance.moved_between_cells",
                             "balance.node_removed",
@@ -38,6 +38,8 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "cluster.load_timed_out",
                             "cluster.move_below_trim",
                             "cluster.no_majority",
+                            "cluster.node_caught_up",
+                            "cluster.one_of_many_changes_refused",
                             "cluster.call_passed",
                             "cluster.feed_passed",
                             "cluster.next_peer_asked",
@@ -69,7 +71,9 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "log.disk_behind_mark",
                             "nemesis.damage_repaired",
                             "nemesis.half_saved_load_hidden",
+                            "nemesis.laggard_left_behind",
                             "nemesis.returned_from_the_past",
+                            "nemesis.zone_left_behind",
                             "storage.file_returned"}) {
     EXPECT_GT(probe_counter(probe), 0U) << probe;
   }

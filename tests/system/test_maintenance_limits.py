@@ -30,6 +30,7 @@ def test_loads_count(start_cluster):
     for _ in range(4):
         table.load([{"k": k, "v": os.urandom(10_000)} for k in range(400)])
     wait_until(is_left_behind)
+    wait_until(lambda: cluster.status()["holding_writes"] == [])
 
 
 def test_what_the_log_says_of_small_writes_counts(start_cluster):

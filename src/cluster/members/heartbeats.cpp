@@ -54,6 +54,8 @@ Task<> Heartbeats::beat_forever() {
     next = env_.now() + settings_.heartbeat_interval;
     if (!view_.self()) continue;
     Heartbeat beat{co_await make_report_()};
+    if (!beat.report.has_all) reach_.doubt();
+    beat.report.cut_off = reach_.is_cut_off();
     news_.shorten(beat.report);
     const std::vector<Address> relays = health_.relays();
     auto answer =

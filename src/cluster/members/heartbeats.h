@@ -5,6 +5,7 @@
 #pragma once
 
 #include "cluster/members/member_link.h"
+#include "cluster/members/reach.h"
 #include "cluster/replicas/replica_news.h"
 
 namespace chunkwise {
@@ -64,6 +65,7 @@ class Heartbeats {
   PeerHealth& health_;
   const ClusterSettings& settings_;
   std::function<Task<NodeReport>()> make_report_;
+  PeerReach reach_{env_, view_, health_, settings_};
   ReplicaNews news_;
 
   // As a relay.

@@ -17,6 +17,20 @@ size_t count_items(const LayoutChange& change) {
   return change.nodes.size() + change.ranges.size();
 }
 
+// It names no table, since any user may ask.
+std::vector<std::string> explain(const Scarcity& scarcity, CellId slowest) {
+  std::vector<std::string> reasons;
+  if (scarcity.for_all) {
+    reasons.push_back(fmt::format("replicas{} are behind in applying them",
+                                  slowest ? fmt::format(" in cell {}", slowest) : ""));
+  }
+  if (!scarcity.paced.empty()) {
+    reasons.push_back(fmt::format("those to {} of the tables outrun the holders of a range",
+                                  scarcity.paced.size()));
+  }
+  return reasons;
+}
+
 // A draft goes as a whole, so a purge that waits for one of its tables waits for them all.
 std::set<DraftId> drafts_awaited_by_purges(const ClusterState& state) {
   std::set<DraftId> awaited;
@@ -67,6 +81,10 @@ Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, Clust
   service_.serve<ReadLayout>([this](ReadLayout request) { return on_read_layout(request); });
   reports_.serve<ReportCell>([this](ReportCell request) { return on_report(std::move(request)); });
   service_.serve<AskCredit>([this](AskCredit ask) { return on_ask_credit(ask); });
+  service_.serve<AskWhyCreditIsScarce>([this](AskWhyCreditIsScarce) {
+    require_leadership();
+    return explain(credit_->scarcity(env_.now()), credit_->slowest_cell());
+  });
   service_.serve<AskRoomForPage>([this](const AskRoomForPage& ask) {
     require_leadership();
     load_room_.require(ask, epoch_as_of(settings_.load_timeout / kHaste), env_.now());

@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "cluster/credit_bank.h"
 #include "cluster/pools.h"
 #include "ingest/copy_counter.h"
 #include "ingest/trimmer.h"
@@ -94,6 +95,14 @@ Task<Json> ask_or_null(const ApiCall& call, Question question) {
   co_return reply.ok() ? Json(*reply) : Json(nullptr);
 }
 
+Task<Json> find_what_holds_writes(const ApiCall& call) {
+  Json reasons = co_await ask_or_null(call, AskWhyWritesWait{});
+  if (reasons.is_null()) co_return reasons;
+  const Json more = co_await ask_or_null(call, AskWhyCreditIsScarce{});
+  std::ranges::copy(more, std::back_inserter(reasons));
+  co_return reasons;
+}
+
 // What is wrong with this node itself, if anything.
 std::string trouble_of(const ApiContext& context, bool reaches_log) {
   if (!context.joined) {
@@ -146,7 +155,7 @@ Task<HttpResponse> status(ApiCall& call) {
   Json holding_writes;
   if (serving) {
     short_ranges = co_await ask_or_null(call, CountShortRanges{});
-    if (!short_ranges.is_null()) holding_writes = co_await ask_or_null(call, AskWhyWritesWait{});
+    if (!short_ranges.is_null()) holding_writes = co_await find_what_holds_writes(call);
   }
   const std::set<NodeId> down = co_await call.context.inquirer.find_down_nodes();
   const Json tags = co_await describe_tags(call.context);

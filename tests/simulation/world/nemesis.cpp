@@ -18,7 +18,7 @@ void Nemesis::strike() {
     void (Nemesis::*apply)(Machine&);
     int weight;
   };
-  static constexpr std::array<Fault, 22> kFaults{{
+  static constexpr std::array<Fault, 24> kFaults{{
       {"stop", &Nemesis::stop_process, 6},
       {"pause", &Nemesis::pause, 4},
       {"reboot", &Nemesis::reboot, 2},
@@ -41,6 +41,8 @@ void Nemesis::strike() {
       {"hide segments", &Nemesis::hide_segments, 2},
       {"slow link", &Nemesis::slow_link, 3},
       {"starve", &Nemesis::starve, 2},
+      {"lose zone", &Nemesis::lose_zone, 1},
+      {"lag", &Nemesis::lag, 1},
   }};
   watch_repair();
   if (random_.chance(0.45)) return recover_something();
@@ -147,6 +149,43 @@ void Nemesis::slow_link(Machine& machine) {
 
 void Nemesis::starve(Machine& machine) {
   machine.node.set_lateness(random_.between(5ms, 100ms));
+}
+
+// It lasts until the trim has left it behind, if the quota is small enough for that to come soon.
+void Nemesis::lose_zone(Machine& machine) {
+  const Server* leader = world_.leader();
+  if (leader == nullptr) return;
+  const Layout& layout = leader->store.leader_layout();
+  const NodeInfo* first = layout.node_at(machine.node.address());
+  if (first == nullptr) return;
+  std::vector<Address> zone;
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.domain == first->domain) zone.push_back(node.address);
+  }
+  if (random_.chance(0.5)) {
+    world_.simulator.partition(zone);
+  } else {
+    for (const Address& address : zone) {
+      if (world_.simulator.node(address).running()) world_.simulator.node(address).crash();
+    }
+  }
+  if (await_left_behind(machine)) CW_PROBE("nemesis.zone_left_behind");
+}
+
+// Its heartbeats pass, and its disk is too slow to keep up but does not count as failing.
+void Nemesis::lag(Machine& machine) {
+  machine.node.disk_faults().min_delay = machine.node.disk_faults().max_delay = 2s;
+  if (await_left_behind(machine)) CW_PROBE("nemesis.laggard_left_behind");
+}
+
+bool Nemesis::await_left_behind(const Machine& machine) {
+  const auto is_left_behind = [&] {
+    const Server* leader = world_.leader();
+    const NodeInfo* node =
+        leader == nullptr ? nullptr : leader->store.leader_layout().node_at(machine.node.address());
+    return node != nullptr && node->left_behind;
+  };
+  return world_.simulator.run_until(is_left_behind, 3s);
 }
 
 void Nemesis::cut_network(Machine& machine) {

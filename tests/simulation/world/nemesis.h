@@ -30,6 +30,9 @@ class Nemesis {
   void crash_all(Machine& machine);
   void ambush(Machine& machine);
   void slow_disk(Machine& machine);
+  void lose_zone(Machine& machine);
+  void lag(Machine& machine);
+  bool await_left_behind(const Machine& machine);
   void slow_link(Machine& machine);
   void starve(Machine& machine);
   void cut_network(Machine& machine);
