@@ -75,4 +75,4 @@ becomes a suspect, and jobs wait up to 4.7 s.
 **At an eighth of its speed the same failure shows, and it is not the write path's.** Within 5 s no write commits, and no relay has yet been replaced, but the cell's queues go on growing to 3 s. In each half second
 its 29 nodes then send 1,300 messages for shares of jobs, 900 asking after orders, 900 for pings, and 50 for deliveries. Pings time out, so every holder counts as silent, and `jobs/gather.cpp` asks another for each silent or stuck one.
 Unlike those for slow holders, these hedges have no budget, and ten more jobs arrive each second. The simulator's one queue, in which a ping overtakes nothing, makes it worse than machines would.
-I ended that run after five minutes on a busy machine, so I do not know whether it recovers once the cell is quick again. The cure to try is one budget for all of a cell's hedges. It is not built.
+With batches of 4 kB, 10 s of that made writes and jobs wait up to 27 s, and 24 s with this entry's changes switched off. Both recovered, and every answer was exact. The cure to try is one budget for all of a cell's hedges. It is not built.
