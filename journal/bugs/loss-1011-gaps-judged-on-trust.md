@@ -6,6 +6,7 @@
 |---|---|---|
 | added again from `earliest` | only a list of offsets put a table with records in doubt | any start but `latest` does |
 | the same, after the tombstone had expired with the log's start (found while fixing) | nothing remembered where the last stream ended | the log keeps that for the last 256 removals, and `add` is refused |
+| the same, in a partition that the topic had gained, or that a list left out (found by a second tester) | the first fix looked only at `earliest`, and at partitions that the last stream knew | both are refused. A restored table is left, as [loss-1141](loss-1141-earliest-into-a-restored-table.md) |
 | the topic's settings had changed | today's were applied to the past | the lowest retention seen counts, and 0 for minutes without a look. A new hole stops a topic that is not compacted |
 | a producer's clock was ahead | the anchor's timestamp dated the backlog | no timestamp counts |
 | a tombstone went within 5 s | Kafka was taken to need longer | only the told retention counts |

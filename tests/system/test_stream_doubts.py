@@ -191,6 +191,36 @@ def test_a_stream_that_is_added_again_jumps_over_no_expired_offsets(stream, brok
     assert stream.numbers() == [0, 2]
 
 
+@pytest.mark.parametrize("start", ["earliest", "0:1"])
+def test_a_partition_that_was_gained_between_two_streams_is_not_jumped_into(stream, broker, start):
+    broker.partitions = [log_of(*records(0))]
+    catch_up(stream, broker)
+    stream.command("remove")
+    broker.partitions.append(log_of(*records(1, 2), start=1))
+    assert "partition 1" in stream.add(broker, "--from", start, check=False)
+    catch_up(stream, broker, "--from=0:1,1:1")
+
+
+@pytest.mark.known_issue("loss-1141")
+def test_a_restored_table_is_not_read_into_from_past_its_offsets(stream, broker, tmp_path):
+    broker.partitions = [log := log_of(*records(0))]
+    catch_up(stream, broker)
+    stream.cluster.command("backup", tmp_path)
+    stream.cluster.connect().drop_table("t")
+    stream.cluster.command("restore", tmp_path)
+    log.append(*records(1, 2))
+    log.start = 2
+    assert stream.add(broker, check=False)
+
+
+def test_a_table_with_records_passes_new_gaps_once_it_has_caught_up(stream, broker):
+    broker.settings, broker.partitions = compacted(10**8), [log := log_of({"n": 0})]
+    stream.table.write(records(7))
+    catch_up(stream, broker)
+    log.append(..., {"n": 1})
+    assert stream.stop_before(3) is None
+
+
 def test_a_gap_stops_a_partition_that_was_empty(stream, broker):
     broker.settings, broker.partitions = compacted(1), [log := Partition(), other := Partition()]
     stream.table.write([{"n": 7}])

@@ -6,13 +6,14 @@ namespace chunkwise {
 namespace {
 
 void require_no_jump(const StreamInfo& stream, const std::map<int32_t, int64_t>& earlier) {
-  for (const auto& [partition, offset] : earlier) {
-    if (stream.offset_of(partition) <= offset) continue;
+  for (const auto& [partition, start] : stream.offsets) {
+    const int64_t offset = earlier.contains(partition) ? earlier.at(partition) : 0;
+    if (start <= offset) continue;
     throw Error(ErrorCode::kInvalidInput,
                 "the table's last stream from '{}' ended at offset {} of partition {}, and the "
                 "brokers now begin at {}, so it would lack the records and deletes in between. "
                 "Read the topic into an empty table, or accept that by naming offsets with --from",
-                stream.source.topic, offset, partition, stream.offset_of(partition));
+                stream.source.topic, offset, partition, start);
   }
 }
 

@@ -215,12 +215,14 @@ Task<TopicSurvey> apply_settings(const ApiCall& call, const JsonObject& body, St
 }
 
 // "earliest", "latest", or "PARTITION:OFFSET,...".
-std::map<int32_t, int64_t> first_offsets(const std::string& from, const OffsetSpans& bounds) {
+std::map<int32_t, int64_t> first_offsets(const std::string& from, bool has_records,
+                                         const OffsetSpans& bounds) {
   std::map<int32_t, int64_t> offsets;
   for (const auto& [partition, span] : bounds) {
     offsets[partition] = from == "latest" ? span.end : span.begin;
   }
   if (from == "earliest" || from == "latest") return offsets;
+  OffsetSpans left_out = bounds;
   for (const auto part : absl::StrSplit(from, ',')) {
     const std::pair<std::string, std::string> words = absl::StrSplit(part, absl::MaxSplits(':', 1));
     int32_t partition = 0;
@@ -235,6 +237,14 @@ std::map<int32_t, int64_t> first_offsets(const std::string& from, const OffsetSp
                   partition);
     }
     offsets[partition] = offset;
+    left_out.erase(partition);
+  }
+  for (const auto& [partition, span] : left_out) {
+    if (!has_records || span.begin == 0) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "the brokers no longer have the start of partition {0}, so the table may lack "
+                "records and deletes; to accept that, add {0}:{1} to --from",
+                partition, span.begin);
   }
   return offsets;
 }
@@ -297,15 +307,17 @@ Task<HttpResponse> add_stream(ApiCall& call) {
     StreamInfo stream{{call.context.env.random().nonzero()}, table.id};
     stream.source.topic = topic;
     const std::string from = body.text("from", "earliest");
-    const ChooseOffsets choose = std::bind_front(first_offsets, from);
+    const ChooseOffsets choose =
+        std::bind_front(first_offsets, from, static_cast<bool>(table.first_write));
     TopicSurvey survey = co_await apply_settings(call, body, stream, choose);
     stream.offsets = std::move(survey.offsets);
     stream.last_records = std::move(survey.last_records);
     // A table with records may have been behind for any time, as after a restore or a removal.
     const bool may_need_deletes = table.first_write && from != "latest";
     for (const auto& [partition, offset] : stream.offsets) {
-      BacklogAge start(may_need_deletes ? long_ago_at(offset)
-                                        : fresh_start_at(survey.bounds.at(partition).end));
+      CatchUp known = fresh_start_at(may_need_deletes ? offset : survey.bounds.at(partition).end);
+      if (may_need_deletes) known.time = long_ago_at(offset).time;
+      BacklogAge start(known);
       start.note_settings(survey.settings);
       start.note_sighting(survey.topic_id);
       stream.caught_up[partition] = start.caught_up();

@@ -105,7 +105,8 @@ bool BacklogAge::has_kept_tombstones(Span span) const {
 }
 
 std::optional<BacklogAge::Doubt> BacklogAge::doubt_about_gaps(bool is_first_batch) const {
-  const bool is_young = has_kept_tombstones({caught_up_.time, caught_up_.least_retention});
+  const bool is_young =
+      caught_up_.time > 1 && has_kept_tombstones({caught_up_.time, caught_up_.least_retention});
   // A new hole in a topic that is not compacted shows that it has been, between two looks. They are
   // not sought at its very end, or each transaction would be fetched a third time.
   const bool is_at_end = has_caught_up_ && distance(calendar_now(), caught_up_.time) < kNewAge;
