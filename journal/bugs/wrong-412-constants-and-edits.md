@@ -31,6 +31,8 @@ A fourth attempt took up two parts that we had given up, and that an independent
 
 Ordinary use and all the packages' own settings gave three false alarms, all mended: NumPy's `masked_print_option` and networkx's `config` are sent with the job, and networkx compiles its wrappers at their first call. `np.ma.masked` among a package's data also crashed the flattening.
 
+An independent tester (a model) then ran 3,467 of the packages' own docstrings as sessions, and found a fourth. After SciPy's `set_link_color_palette`, every job with SciPy was refused, and even its reset did not help, as that leaves a tuple where a list was. The palette now goes with the job.
+
 **Still open:** data that the package changes too, or might, which cannot be told from a cache. That is judged by names in its source, and a large package uses most names somewhere. Of eight changes to the computed data of these packages, two were seen.
 The others were to objects' attributes with names such as `month`, and to containers that the package hands on.
 

@@ -17,7 +17,11 @@ from .package_leaves import Leaves, Look, leaves_in
 from .package_starts import starts_in, text_of
 
 # The job gets these (package_values.py).
-_SENT = {"networkx": {"config"}, "numpy": {"masked_print_option", "_use_unicode"}}
+_SENT = {
+    "networkx": {"config"},
+    "numpy": {"masked_print_option", "_use_unicode"},
+    "scipy": {"_link_line_colors"},
+}
 _CHANGES_BY_TEXT = re.compile(r"setattr|globals\(\)|__dict__|vars\(")
 # What is made from a set has its order, on which half of all interpreters may agree by chance.
 _PAIRS_FOR_AN_ORDER = 12

@@ -368,6 +368,11 @@ def settings(packages: list[str]) -> dict[str, Any]:
         found["networkx"] = {name: v for name, v in config.items() if type(v) is bool}
     if "scipy" in names and (special := sys.modules.get("scipy.special")):
         found["scipy.special"] = special.geterr()
+    if "scipy" in names and (hierarchy := sys.modules.get("scipy.cluster.hierarchy")):
+        members = vars(sys.modules.get(f"{hierarchy.__name__}._hierarchy_impl", hierarchy))
+        palette = tuple(members.get("_link_line_colors", ()))
+        if palette != tuple(members.get("_link_line_colors_default", ())):
+            found[hierarchy.__name__] = palette
     if "scikit_learn" in names and (sklearn := sys.modules.get("sklearn")):
         found["sklearn"] = sklearn.get_config()
         found |= {

@@ -162,6 +162,8 @@ def set_up_packages(settings: dict[str, Any]) -> None:
             package.setbufsize(given["buffer"])
         elif name == "scipy.special":
             package.seterr(**given)
+        elif name == "scipy.cluster.hierarchy":
+            package.set_link_color_palette(given)
         elif name == "numpy.ma":
             package.masked_print_option.set_display(given[0])
             package.masked_print_option.enable(given[1])
