@@ -24,6 +24,9 @@ The reviewer's prototype of the same rule gave these, in one simulated run each 
 | longest job | 13.1 s | 1.5 s |
 | longest write, from sending | 6.2 s | 1.2 s |
 
+The same command on the finished code gave a longest job of 1.8 s, against 1.3 s in the phase before the fault. The longest write, from when it was due, took 6.4 s against 6.8 s: writers do not keep up at that size anyway.
+That is one run, of a build that also has other changes to relays and credit, so only the table shows what this rule gains alone.
+
 ## The cells' keys
 
 A relay forgot the keys of all cells whenever any node's entry changed, as at a restart or for maintenance. The same reviewer measured 383 to 416 ms of every relay's event loop for each, at 90,012 ranges, and nothing measurable without that condition.

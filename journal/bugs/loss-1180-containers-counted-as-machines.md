@@ -17,5 +17,6 @@
 - **One host.** `up` always was one machine. Containers of one host now are too, so their copies are kept apart by domain, which is their host's name. `can-stop HOST` names the whole machine, unless the cluster has no other.
 
 **Test.** `MachineId.IsTheSameInAContainerWithItsOwnNetwork`. What follows from one name is tested for loss-210. The history tests use network namespaces as machines, and now say so with the setting.
+Once, without it, three of them founded a cluster, took a write and came back from a power cut.
 
 **Cost.** Misplaced copies move once after the upgrade.

@@ -22,6 +22,7 @@
 The store counts as purged only while that count stands where it did when the purge began. Any arrival makes the node purge again, and refuse as after an absence. A start does the same for an unnamed segment or a chunk from before the purge.
 
 **Tests.** `ReturnedFiles` in `tests/ingest`, for both folders and both moments; `ArrivingFiles` in `tests/io`; and the last of `test_purge_damage.py`.
+The seed itself no longer replays, as the fix changes every run. 1,200 seeds with purges pass, from 20500, 41500 and 5280500.
 
 **Cost.** None on a node that has had no purge. Otherwise a few system calls for each request on a purged table, and for each operation on a segment or an intake file. Not timed.
 A node that was killed between a merge of a purged table and the next save purges again when it starts. That rewrites no segment.
