@@ -138,7 +138,8 @@ void Nemesis::ambush(Machine& /*machine*/) {
 }
 
 void Nemesis::slow_disk(Machine& machine) {
-  machine.node.disk_faults().max_delay = random_.between(50ms, 800ms);
+  DiskFaults& faults = machine.node.disk_faults();
+  faults.max_delay = std::max(faults.min_delay, random_.between(50ms, 800ms));
 }
 
 void Nemesis::slow_link(Machine& machine) {
