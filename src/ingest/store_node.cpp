@@ -363,11 +363,6 @@ const Streams& StoreNode::leader_streams() const {
   return parts_->state.streams();
 }
 
-bool StoreNode::trimming_is_urgent() const {
-  return is_trim_urgent(parts_->state, census(), parts_->settings.cluster,
-                        parts_->env.memory().limit(), parts_->env.now());
-}
-
 bool StoreNode::holds_chunks(NodeId node) const {
   return parts_->state.holds_chunks(node);
 }

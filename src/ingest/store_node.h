@@ -110,8 +110,6 @@ class StoreNode {
   void on_leader_layout_change(std::function<void(const LayoutChange&)> listener);
   const Census& census() const;
   const Streams& leader_streams() const;
-  // See `is_trim_urgent`.
-  bool trimming_is_urgent() const;
   // Whether the node holds an intake chunk. Those of draining and silent nodes are moved by itself.
   bool holds_chunks(NodeId node) const;
   // Whether every intake chunk through `epoch` is known to have all its copies.
