@@ -176,6 +176,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-874: Slices of a mapped file no longer shared their memory](wrong-874-slices-of-a-mapped-file.md)
 - [wrong-891: A field that `__getattr__` gives was missing in a large result](wrong-891-a-field-from-getattr-was-missing.md)
 - [wrong-1000: A returned local function became a constant](wrong-1000-a-local-function-became-a-constant.md)
+- [wrong-1280: A returned factory gave out the same numbers again](wrong-1280-a-returned-factory-started-again.md)
 - [wrong-1004: Parameters and results lost what pickle leaves out](wrong-1004-values-lost-what-pickle-leaves-out.md)
 - [wrong-1006: Returned records did not act as scanned ones](wrong-1006-returned-records-were-namespaces.md)
 - [wrong-913: A memmap in a job is no longer mapped](wrong-913-what-a-mapped-file-loses.md)

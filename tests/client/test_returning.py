@@ -441,6 +441,50 @@ def test_the_items_of_a_dict_come_back_without_a_factory_that_cannot(txns):
         ours.mapping["new"]
 
 
+@pytest.mark.parametrize(
+    "source, use",
+    [
+        ("iter(range(9999))", "next(SOURCE)"),
+        ("iter(range(9999)).__next__", "SOURCE()"),
+        ("random.Random(1)", "SOURCE.random()"),
+        ("random.Random(1).random", "SOURCE()"),
+        ("random", "SOURCE.random()"),
+        ("bytearray(9999)", "SOURCE.pop()"),
+    ],
+)
+@pytest.mark.parametrize("is_direct", [True, False])
+def test_a_factory_does_not_start_again_from_the_clients_state(notebook, source, use, is_direct):
+    notebook.run(
+        f"import collections, random\nSOURCE = {source}\ndef draw(): return {use}\n"
+        "def job(rows):\n"
+        f"    {'SOURCE.seed(1)' if source == 'random' else 'pass'}\n"
+        f"    numbers = collections.defaultdict(lambda: {use if is_direct else 'draw()'})\n"
+        "    return [numbers[t.name] for t in rows] and numbers"
+    )
+    numbers = notebook.table.run(notebook.module.job)
+    assert numbers == notebook.module.job(notebook.rows)
+    with pytest.raises(chunkwise.Refused, match="stayed in the cluster"):
+        numbers["new"]
+
+
+def test_a_function_comes_back_beside_globals_that_hide_no_change(notebook):
+    notebook.run(
+        """import collections, dataclasses, datetime, enum, functools, logging, re, zoneinfo
+@dataclasses.dataclass(slots=True)
+class Plan:
+    days: int = 30
+    @property
+    def weeks(self): return self.days // 7
+    @classmethod
+    def usual(cls): return cls()
+Tier = enum.Enum("Tier", "A B")
+KEPT = [Plan.usual(), Tier.A, re.compile("a"), logging.getLogger("a"), collections.Counter("a")]
+KEPT += [datetime.datetime(2020, 1, 1, tzinfo=zoneinfo.ZoneInfo("UTC")), functools.partial(max, 1)]
+def job(rows): return lambda n: n + KEPT[0].weeks"""
+    )
+    assert notebook.table.run(notebook.module.job)(1) == 5
+
+
 def test_a_factory_of_objects_outlasts_a_change_to_another_global(txns):
     def job(rows):
         TOTALS["seen"] = len(rows)

@@ -1,5 +1,6 @@
 """The driver calls `prepare` before it runs a job's sources, and `find_difference` afterwards."""
 
+import collections
 import contextlib
 import dataclasses
 import decimal
@@ -7,16 +8,19 @@ import functools
 import io
 import json
 import sys
+from types import MappingProxyType, ModuleType
 from typing import Any
 
-from .describing import Description, describe
+from .describing import DESCRIBED, Description, describe
 from .hashes import LostHashes, put_hash
-from .members import members_of
+from .local_definitions import has_value_hash, is_of_the_job, stands_for_state
+from .members import HOLDING, members_of
 from .messages import written_lines
 from .modules import list_as, mark_unsent, refusing
 from .of_packages import compare_packages
 from .originals import Originals, watch_originals
 from .rebuilding import plain_of, return_hooks, take_hooks
+from .recipes import is_open
 from .returning import KEEPS_A_HASH, SentJob
 from .rows import returnable_modules
 
@@ -116,10 +120,28 @@ def _is_unchanged(expected: dict[str, Any], definitions: list[Any], sizes: list[
     """Whether the job has left its modules and classes as the client has them."""
     if expected["lost_hashes"] or _sizes(variables := _variables(expected)) != sizes:
         return False
+
+    def plain_unless_hidden(value: Any) -> Any:
+        return "<it may have changed>" if _hides_changes(value) else plain_of(value)
+
     with contextlib.suppress(TypeError):  # It holds a collection that is still in the cluster.
-        facts = describe(definitions, variables, {}, plain=plain_of).facts
+        facts = describe(definitions, variables, {}, plain=plain_unless_hidden).facts
         return bool(facts.items() <= expected["facts"].items())
     return False
+
+
+def _hides_changes(value: Any) -> bool:
+    """Whether its description would stay the same, as that of an iterator or an array does."""
+    kind = type(value)
+    if callable(value) or issubclass(kind, ModuleType):
+        return stands_for_state(value)
+    if kind in (*DESCRIBED, *HOLDING, object, MappingProxyType) or has_value_hash(kind):
+        return False
+    if is_of_the_job(kind):
+        return not is_open(kind)
+    if kind.__module__ == "collections":
+        return not issubclass(kind, dict | collections.deque)
+    return kind.__module__ not in ("dataclasses", "logging", "types", "typing", "zoneinfo")
 
 
 def _find(module: str, expression: str) -> Any:

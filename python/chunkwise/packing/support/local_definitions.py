@@ -12,7 +12,14 @@ import dis
 import enum
 import sys
 from collections.abc import Callable, Iterator
-from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
+from types import (
+    BuiltinFunctionType,
+    CodeType,
+    FunctionType,
+    MethodType,
+    MethodWrapperType,
+    ModuleType,
+)
 from typing import Any
 
 from .members import DATACLASS_OPTIONS, FIELD_OPTIONS, fields_of, is_named_tuple, members_of
@@ -165,6 +172,16 @@ def is_constant(function: Any, reading: Callable[[Any], bool | None], depth: int
 def has_value_hash(kind: Any) -> bool:
     """As the types have whose objects do not change."""
     return kind.__hash__ is not None and kind.__hash__ is not object.__hash__
+
+
+def stands_for_state(value: Any) -> bool:
+    """Whether it is a module with a generator, or a method of an object that may change."""
+    if type(value) is ModuleType:
+        return value.__name__ in ("random", "numpy.random")
+    if not issubclass(type(value), BuiltinFunctionType | MethodType | MethodWrapperType):
+        return False
+    owner = type(value.__self__)
+    return not issubclass(owner, type | ModuleType | None) and not has_value_hash(owner)
 
 
 def takes_no_arguments(function: Any) -> bool:

@@ -34,6 +34,7 @@ from .local_definitions import (
     place_in,
     places_of_codes,
     recipe_of_class,
+    stands_for_state,
     takes_no_arguments,
 )
 from .members import state_of
@@ -402,6 +403,8 @@ class Returner:
             return False
         cells = [part for cell in function.__closure__ or () for part in self._parts_of(cell)[:1]]
         used = [*globals_named_by(function), *(part[0] for part in cells if part)]
+        if any(map(stands_for_state, used)):
+            return False
         is_sent = [id(each) in self._defined for each in used]
         reads_globals = any(is_sent) or any(map(self._may_have_changed, globals_named_by(function)))
         return not reads_globals or self._has_same_globals
