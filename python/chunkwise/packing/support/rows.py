@@ -205,6 +205,13 @@ def _take_method(member: Any) -> Any:
     return type(member), (member.__func__,)
 
 
+def _take_path(path: Any) -> Any:
+    """Its own recipe may take a first name such as "c:a" for a drive."""
+    if type(path)(*path.parts).parts == path.parts:
+        return NotImplemented
+    return type(path), (f"./{path}",)
+
+
 def _take_text(value: Any) -> Any:
     return type(value), (str(value),)
 
@@ -275,7 +282,7 @@ add_rows(
 # Its own recipe may leave out the scope.
 add_rows("ipaddress", "IPv6Address", _take_text, _OF_ADDRESSES, returns=True)
 for _home in "pathlib", "pathlib._local":  # Their slots only remember what their text gives.
-    add_rows(_home, "PosixPath PurePosixPath PureWindowsPath", named=EVERY, returns=True)
+    add_rows(_home, "PosixPath PurePosixPath PureWindowsPath", _take_path, EVERY, returns=True)
 add_rows("re", "Pattern", _take_pattern, returns=True)
 add_rows("statistics", "LinearRegression NormalDist", named=EVERY, returns=True)
 add_rows("time", "struct_time", returns=True)
