@@ -5,6 +5,7 @@ import logging
 import sys
 
 import pytest
+from exact_values import needs_runner
 
 HEAD = "import logging, traceback\nlog = logging.getLogger('rules.daily')\n"
 
@@ -40,7 +41,11 @@ def listen(notebook, name, level, form):
         "log.debug('only for the nearer handler'); log.error('100%', extra={'shop': 7})",
         "print('no end of line', end=''); logging.info('straight to the root')",
         "for t in rows:\n        if t.id % 3 == 0: log.warning('record %r', t.id)",
-        "try: max(1 / (t.id - 3) for t in rows)\n    except ArithmeticError: log.exception('no')",
+        pytest.param(
+            "try: max(1 / (t.id - 3) for t in rows)\n"
+            "    except ArithmeticError: log.exception('no')",
+            marks=needs_runner,
+        ),
     ],
 )
 def test_the_handlers_here_get_a_jobs_records(notebook, capsys, body):
@@ -62,6 +67,7 @@ def test_the_handlers_here_get_a_jobs_records(notebook, capsys, body):
     assert heard(notebook.table.run) == here and here[0][0]
 
 
+@needs_runner
 @pytest.mark.parametrize(
     "rules",
     [
