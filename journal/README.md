@@ -177,6 +177,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Small gathers, and other short cuts in native code](small-gathers-and-other-short-cuts.md)
 - [A flat interpreter for the Python engine](python-engine.md)
 - [Short filters, gates and searches](short-filters-and-gates.md)
+- [The hash of a word, and the vector state after a checksum](word-hash.md)
 
 ## Pythons, packages and models
 

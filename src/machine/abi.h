@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/column_batch.h"
+#include "base/word_hash.h"
 #include "machine/cell.h"
 #include "machine/row_bits.h"
 #include "program/program.h"
@@ -102,8 +103,6 @@ struct KeyIndexState {
   uint64_t shift = 0;  // A hash shifted right by this is its first slot.
   uint64_t mask = 0;
 };
-
-inline constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
 
 // A direct-mapped table from keys to a result. An entry is the result's cell, and then the keys'.
 struct MemoState {

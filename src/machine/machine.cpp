@@ -138,15 +138,15 @@ Cell Machine::ask_library(const Call& call) {
 Cell Machine::evaluate(const Call& call) {
   if (call.arguments.size() > Memo::kMaxArguments) return ask_library(call);
   std::array<Cell, Memo::kMaxArguments> arguments{};
-  auto hash = reinterpret_cast<uint64_t>(&call.operation) * kHashMultiplier;
+  auto hash = stir_word(0, reinterpret_cast<uint64_t>(&call.operation));
   for (size_t i = 0; i < call.arguments.size(); ++i) {
     const Cell argument = call.arguments[i];
     if (is(argument, kCompounds)) return ask_library(call);
     arguments[i] = argument.tag == Tag::kNone ? Cell::none() : heap_.kept(argument);
-    hash = (std::rotl(hash, 29) + static_cast<uint64_t>(arguments[i].word)) * kHashMultiplier;
+    hash = stir_word(hash, arguments[i].word);
   }
   if (memos_.empty()) memos_.resize(size_t{1} << kMemoBits);
-  Memo& memo = memos_[hash >> (64 - kMemoBits)];
+  Memo& memo = memos_[hash_of_state(hash) >> (64 - kMemoBits)];
   if (memo.operation != &call.operation || memo.arguments != arguments) {
     const Cell result = ask_library(call);
     if (mutable_depth(result) > (result.tag == Tag::kList ? 1 : 0)) return result;

@@ -20,8 +20,8 @@ bool is_small(Cell cell) {
 uint64_t hash_of(std::span<const Cell> keys) {
   uint64_t hash = 0;
   for (const Cell key : keys)
-    hash = (hash + static_cast<uint64_t>(key.word)) * kHashMultiplier;
-  return hash;
+    hash = stir_word(hash, key.word);
+  return hash_of_state(hash);
 }
 
 }  // namespace

@@ -16,71 +16,74 @@ constexpr size_t kFirstRows = 4;
 // Most tables are small and short-lived, and growing is most of what they cost.
 constexpr size_t kMostRowsToQuadruple = 64;
 
-uint64_t mix(int64_t word) {
-  return static_cast<uint64_t>(word) * kHashMultiplier;
-}
-
-uint64_t hash_float(double value) {
+// Each key has a *word*, which is the same for equal keys. Its hash is that word's.
+uint64_t word_of_float(double value) {
   if (std::isnan(value)) give_up();  // Its identity decides.
   const bool whole = value == std::trunc(value) && value >= -0x1p63 && value < 0x1p63;
-  return mix(whole ? static_cast<int64_t>(value) : std::bit_cast<int64_t>(value));
+  return whole ? static_cast<int64_t>(value) : std::bit_cast<int64_t>(value);
 }
 
-// Equal to the hash of the int or float that it equals.
-uint64_t hash_decimal(Cell key) {
+// That of the int or float that it equals.
+uint64_t word_of_decimal(Cell key) {
   const std::optional<double> value = decimal_to_float(key);
   if (!value || std::fabs(*value) >= kExactInFloat) give_up();
-  return hash_float(*value);
+  return word_of_float(*value);
 }
 
-uint64_t hash_plain(Cell key) {
-  return mix(key.tag == Tag::kNone ? -1 : key.word);
+uint64_t word_of_plain(Cell key) {
+  return key.tag == Tag::kNone ? -1 : key.word;
 }
 
-uint64_t hash_other(const Machine& machine, Cell key, int depth);
+uint64_t word_of_other(const Machine& machine, Cell key, int depth);
 
-[[gnu::always_inline]] inline uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
-  return is(key, kPlainKeys) ? hash_plain(key) : hash_other(machine, key, depth);
+[[gnu::always_inline]] inline uint64_t word_of(const Machine& machine, Cell key, int depth = 0) {
+  return is(key, kPlainKeys) ? word_of_plain(key) : word_of_other(machine, key, depth);
 }
 
-uint64_t with_item(uint64_t combined, uint64_t item_hash) {
-  return (std::rotl(combined, 23) + item_hash) * kHashMultiplier;
-}
-
-[[gnu::always_inline]] inline uint64_t hash_items(const Machine& machine,
-                                                  std::span<const Cell> items, int depth = 0) {
+[[gnu::always_inline]] inline uint64_t word_of_items(const Machine& machine,
+                                                     std::span<const Cell> items, int depth = 0) {
   uint64_t combined = 1;
   for (const Cell item : items) {
-    combined = with_item(combined, hash(machine, item, depth + 1));
+    combined = stir_word(combined, word_of(machine, item, depth + 1));
   }
   return combined;
 }
 
-uint64_t hash_other(const Machine& machine, Cell key, int depth) {
-  if (key.tag == Tag::kFloat) return hash_float(key.as_float());
-  if (key.tag == Tag::kDecimal) return hash_decimal(key);
+uint64_t word_of_other(const Machine& machine, Cell key, int depth) {
+  if (key.tag == Tag::kFloat) return word_of_float(key.as_float());
+  if (key.tag == Tag::kDecimal) return word_of_decimal(key);
   // An address equals only itself, and has one atom.
-  if (key.tag == Tag::kBuilt && atom_of(key).text == "ipaddress.IPv4Address") return mix(key.word);
-  if (machine.is_live_function(key)) return mix(object_of(key).number);
+  if (key.tag == Tag::kBuilt && atom_of(key).text == "ipaddress.IPv4Address") return key.word;
+  if (machine.is_live_function(key)) return object_of(key).number;
   if (depth > kMaxNesting) give_up();
-  if (is(key, kTuples)) return hash_items(machine, sequence_of(key).cells(), depth);
+  if (is(key, kTuples)) return word_of_items(machine, sequence_of(key).cells(), depth);
   uint64_t combined = 1;
   if (key.tag == Tag::kSecondRecord) {
     for (const ColumnIndex column : machine.class_of(key).table->key)
-      combined = with_item(combined, hash(machine, sequence_of(key).items[column], depth + 1));
+      combined = stir_word(combined, word_of(machine, sequence_of(key).items[column], depth + 1));
   } else if (key.tag == Tag::kFrozenSet) {
-    for_each_entry(table_of(key),
-                   [&](Cell item, Cell) { combined += hash(machine, item, depth + 1); });
+    for_each_entry(table_of(key), [&](Cell item, Cell) {
+      combined += hash_word(word_of(machine, item, depth + 1));
+    });
   } else if (key.tag == Tag::kObject && machine.class_of(key).kind == ClassKind::kEnum) {
     const Cell value = compared_form(machine, key);
-    return value == key ? mix(key.word) : hash(machine, value, depth + 1);
+    return value == key ? key.word : word_of(machine, value, depth + 1);
   } else if (key.tag == Tag::kObject && machine.class_of(key).frozen &&
              machine.class_of(key).equality) {
-    combined = hash_items(machine, compared_fields(machine, key), depth);
+    combined = word_of_items(machine, compared_fields(machine, key), depth);
   } else {
     give_up();
   }
   return combined;
+}
+
+[[gnu::always_inline]] inline uint64_t hash(const Machine& machine, Cell key) {
+  return hash_word(word_of(machine, key));
+}
+
+[[gnu::always_inline]] inline uint64_t hash_items(const Machine& machine,
+                                                  std::span<const Cell> items) {
+  return hash_word(word_of_items(machine, items));
 }
 
 // `own` is, or is in, a key of a table. It has been hashed, so nothing here gives up.
@@ -247,7 +250,7 @@ Cell* find_spread(const Machine& machine, Table& table, const SpreadKey& key) {
 }
 
 Cell* find_plain(const Machine& machine, Table& table, Cell key) noexcept {
-  return value_in(table, search(machine, table, key, hash_plain(key)).row);
+  return value_in(table, search(machine, table, key, hash_word(word_of_plain(key))).row);
 }
 
 Cell& insert(Machine& machine, Table& table, Cell key) {
@@ -281,7 +284,7 @@ Cell make_table(Machine& machine, Tag tag, int64_t number, std::span<const Cell>
   if (items.size() >= table.width) reserve(machine.heap(), table, items.size() / table.width);
   for (size_t i = 0; i + table.width <= items.size(); i += table.width) {
     if (i + kPrefetchDistance < items.size()) {
-      __builtin_prefetch(&table.slots[mix(items[i + kPrefetchDistance].word) >> table.shift]);
+      __builtin_prefetch(&table.slots[hash_word(items[i + kPrefetchDistance].word) >> table.shift]);
     }
     Cell* const row = row_for(machine, table, items[i]);
     if (table.width > 1) row[1] = items[i + 1];

@@ -49,7 +49,7 @@ bool is_zone(const Value& zone) {
 
 Zone& find_zone(const Value& value) {
   const auto address = reinterpret_cast<uint64_t>(value.items().data());
-  auto& [held, zone] = known().recent[address * kHashMultiplier >> 56];
+  auto& [held, zone] = known().recent[hash_word(address) >> 56];
   if (held.items().data() != value.items().data()) {
     zone = &known().zones[encode(value)];
     held = value;

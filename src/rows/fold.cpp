@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 
+#include "base/word_hash.h"
+
 namespace chunkwise::rows {
 namespace {
 
@@ -66,8 +68,7 @@ void HandFolder::fold_stretch(const RowFold& fold, uint64_t tag, uint32_t begin,
   std::fill_n(hashes.begin(), size, tag);
   const auto mix = [&](const auto& word_at) {
     for (size_t i = 0; i < size; ++i) {
-      const uint64_t word = std::rotl(hashes[i], 27) + word_at(begin + i);
-      hashes[i] = (word ^ word >> 31) * 0x9e3779b97f4a7c15;
+      hashes[i] = hash_word(hashes[i] + word_at(begin + i));
     }
   };
   for (const ColumnIndex index : fold.keys) {

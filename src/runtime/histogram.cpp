@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/codec.h"
+#include "base/word_hash.h"
 
 namespace chunkwise {
 namespace {
@@ -22,7 +23,7 @@ class Tally {
   size_t size() const { return size_; }
 
   void add(uint64_t prefix, uint64_t count) {
-    size_t at = prefix * 0x9e3779b97f4a7c15 >> shift_;
+    size_t at = hash_word(prefix) >> shift_;
     while (slots_[at].prefix != prefix && slots_[at].count != 0) {
       at = (at + 1) & (slots_.size() - 1);
     }

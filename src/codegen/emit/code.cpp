@@ -116,6 +116,18 @@ Wire Code::is_finite(Wire value) {
                        llvm::ConstantFP::getInfinity(getDoubleTy()));
 }
 
+Wire Code::stir_word(Wire state, Wire word) {
+  const Wire product = CreateMul(CreateAdd(state, word), getInt64(kHashMultiplier));
+  return CreateXor(product, CreateLShr(product, kHashFold));
+}
+
+Wire Code::hash_of(llvm::ArrayRef<Wire> words) {
+  Wire state = word(0);
+  for (const Wire next : words)
+    state = stir_word(state, next);
+  return CreateMul(state, getInt64(kHashMultiplier));
+}
+
 Wire Code::at(Wire address, size_t offset) {
   if (address->getType()->isIntegerTy()) address = CreateIntToPtr(address, getPtrTy());
   return offset == 0 ? address : CreatePtrAdd(address, getInt64(offset));

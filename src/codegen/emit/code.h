@@ -48,6 +48,9 @@ class Code : public llvm::IRBuilder<> {
   // Whether bit `position` is set in `bits`.
   Wire is_among(Wire position, uint64_t bits);
   Wire is_finite(Wire value);
+  // As in base/word_hash.h.
+  Wire stir_word(Wire state, Wire word);
+  Wire hash_of(llvm::ArrayRef<Wire> words);
 
   // An address is a pointer or a word.
   Wire at(Wire address, size_t offset);

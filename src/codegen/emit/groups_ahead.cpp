@@ -65,9 +65,7 @@ class OtherRow {
 }  // namespace
 
 Wire emit_first_slot(Flow& f, size_t index, std::span<const Wire> words) {
-  Wire hash = f.word(0);
-  for (const Wire word : words)
-    hash = f.CreateMul(f.CreateAdd(hash, word), f.getInt64(kHashMultiplier));
+  const Wire hash = f.hash_of({words.data(), words.size()});
   return f.CreateLShr(hash, load_member(f, index, offsetof(KeyIndexState, shift)));
 }
 

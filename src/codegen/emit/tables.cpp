@@ -8,8 +8,6 @@
 namespace chunkwise::codegen {
 namespace {
 
-constexpr uint64_t kHashTurn = 23;
-
 Wire holds(Flow& f, Wire cell, Ref value) {
   const Wire same = f.CreateICmpEQ(f.load_word(cell, offsetof(Cell, word)), f.as_word(value));
   return f.both(f.CreateICmpEQ(f.load_word(cell), value->tag),
@@ -36,21 +34,15 @@ bool is_plain(Ref key) {
 }
 
 // As in machine/table.cpp.
-Wire hash_of(Flow& f, Ref key) {
-  const Wire multiplier = f.getInt64(kHashMultiplier);
+Wire word_of(Flow& f, Ref key) {
   if (is_plain(key)) {
     const Wire none = f.has_tag(key, Tag::kNone);
-    return f.CreateMul(
-        none == f.getFalse() ? f.as_word(key) : f.CreateSelect(none, f.word(-1), f.as_word(key)),
-        multiplier);
+    return none == f.getFalse() ? f.as_word(key) : f.CreateSelect(none, f.word(-1), f.as_word(key));
   }
-  Wire hash = f.word(1);
-  for (const Ref item : key->items) {
-    const Wire turned =
-        f.CreateOr(f.CreateShl(hash, kHashTurn), f.CreateLShr(hash, 64 - kHashTurn));
-    hash = f.CreateMul(f.CreateAdd(turned, hash_of(f, item)), multiplier);
-  }
-  return hash;
+  Wire state = f.word(1);
+  for (const Ref item : key->items)
+    state = f.stir_word(state, word_of(f, item));
+  return state;
 }
 
 // Emits `found` for a row that plainly has the key.
@@ -91,7 +83,7 @@ Wire at_first_slots(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<W
   const auto slot_for = [&](Wire bits) {
     return f.load_word(f.element(slots, f.CreateLShr(bits, shift), sizeof(uint64_t)));
   };
-  const Wire hash = hash_of(f, key);
+  const Wire hash = f.hash_of({word_of(f, key)});
   const Wire first = slot_for(hash);
   const Wire second = slot_for(f.CreateAdd(hash, f.CreateShl(f.word(1), shift)));
   const Wire is_another = f.both(f.CreateIsNotNull(first),

@@ -50,9 +50,10 @@ Ref recall(Flow& f, size_t memo, const Refs& keys, StaticType result, Flow::Path
     return f.load_pointer(f.frame(), state + offsetof(MemoState, entries));
   };
   std::optional<OnlyReading> reading(std::in_place, f);
-  Wire hash = f.word(0);
+  std::vector<Wire> words;
   for (const Ref key : keys)
-    hash = f.CreateMul(f.CreateAdd(hash, f.as_word(key)), f.getInt64(kHashMultiplier));
+    words.push_back(f.as_word(key));
+  const Wire hash = f.hash_of(words);
   // A memo may grow while the body runs, but not while a vector loop does.
   const Wire shift = f.load_word(f.frame(), state + offsetof(MemoState, shift));
   f.reads.steady[shift] = state + offsetof(MemoState, shift);

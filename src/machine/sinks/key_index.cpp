@@ -26,8 +26,8 @@ template <class Words>
                                                 const PickedWords* keys, size_t position) {
   uint64_t hash = 0;
   for (size_t i = 0; i < words; ++i)
-    hash = (hash + keys[i][position]) * kHashMultiplier;
-  return hash >> index.shift;
+    hash = stir_word(hash, keys[i][position]);
+  return hash_of_state(hash) >> index.shift;
 }
 
 template <class Words>
@@ -121,8 +121,8 @@ void KeyIndex::rebuild(size_t slots, uint32_t first_group) {
   for (const uint64_t* from : in_order) {
     uint64_t hash = 0;
     for (size_t i = 1; i < stride_; ++i)
-      hash = (hash + from[i]) * kHashMultiplier;
-    size_t slot = hash >> state_.shift;
+      hash = stir_word(hash, from[i]);
+    size_t slot = hash_of_state(hash) >> state_.shift;
     while (entries_[slot * stride_] != 0)
       slot = (slot + 1) & state_.mask;
     for (size_t i = 0; i < stride_; ++i)

@@ -102,8 +102,7 @@ Pattern* Patterns::find(Cell pattern, Cell flags) {
     return nullptr;
   pattern = machine_.heap().kept(pattern);
   const std::pair words(pattern.word, flags.word);
-  Recent& recent =
-      recent_[static_cast<uint64_t>(pattern.word) * kHashMultiplier >> (64 - kRecentBits)];
+  Recent& recent = recent_[hash_word(pattern.word) >> (64 - kRecentBits)];
   if (recent.pattern == pattern && recent.flags == flags) return recent.compiled;
   auto found = known_.find(words);
   if (found == known_.end()) {
