@@ -72,11 +72,22 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
   if (name == Operation::kDefaultDict && !arguments.positional.empty()) {
     arguments.positional.front() = factory(arguments.positional.front());
   }
-  Operand result = emit_call(Op::kCallLibrary, name, arguments);
-  if (name == Operation::kDict) {
-    if (!arguments.positional.empty()) result.add_keys(likely_keys(arguments.positional.front()));
-    result.add_keys(arguments.names);
+  if (name == Operation::kDict) return call_dict(arguments);
+  return emit_call(Op::kCallLibrary, name, arguments);
+}
+
+// With keywords alone it is a display, which every later stage knows.
+Operand Lowerer::call_dict(const Arguments& arguments) {
+  std::vector<Operand> entries;
+  for (size_t i = 0; i < arguments.names.size(); ++i) {
+    entries.insert(entries.end(),
+                   {Operand::constant(py::str(arguments.names[i])), arguments.values[i]});
   }
+  Operand result = arguments.positional.empty() && !entries.empty()
+                       ? emit(Op::kMakeDict, entries)
+                       : emit_call(Op::kCallLibrary, "builtins.dict", arguments);
+  if (!arguments.positional.empty()) result.add_keys(likely_keys(arguments.positional.front()));
+  result.add_keys(arguments.names);
   return result;
 }
 

@@ -292,6 +292,7 @@ class Lowerer {
 
   // lower_library.cpp
   Operand call_library(const std::string& name, const py::object& callee, Arguments arguments);
+  Operand call_dict(const Arguments& arguments);
   std::optional<Operand> call_model(const std::string& name, const py::object& callee,
                                     Arguments arguments);
   void require_iterable(const Operand& value);
