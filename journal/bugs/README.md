@@ -367,7 +367,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-646: A stream was refused its own rejects once one was compacted away](promise-646-compacted-reject.md)
 - [hang-773: A partition stopped as a new topic with no outage](hang-773-stopped-with-no-outage.md)
 - [hang-775: An outage of two minutes stopped every idle, emptied partition](hang-775-idle-partitions-after-an-outage.md)
-- [loss-1141: A restored table is read into from past its offsets (open)](loss-1141-earliest-into-a-restored-table.md)
+- [loss-1141: A restored table is read into from past its offsets](loss-1141-earliest-into-a-restored-table.md)
 - [loss-1011: A stream missed deletes in gaps that it judged on trust](loss-1011-gaps-judged-on-trust.md)
 
 ## A job's copies did not learn what became of it

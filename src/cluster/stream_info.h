@@ -125,6 +125,17 @@ struct RemoveStream {
   }
 };
 
+// Where a table's records from a topic end, if it has no stream from it. As a command, it brings
+// that from a backup.
+struct StreamEnd {
+  static constexpr std::string_view kName = "StreamEnd";
+  TableId table;
+  std::string topic;
+  std::map<int32_t, int64_t> offsets;
+
+  CW_FIELDS(table, topic, offsets)
+};
+
 // Gets kStale unless each partition is at its step's `from`, none of the step's rejects is written,
 // and the settings are of that version. Offsets only rise, so of two readers of the same records
 // one succeeds. A batch carries the advance over its own records.

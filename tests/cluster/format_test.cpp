@@ -107,6 +107,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
                       {{0, 5}},
                       {{0, {4, 9}}}}},
            RemoveStream{StreamId{2}},
+           StreamEnd{kTable, "t", {{0, 5}}},
            AdvanceStream{StreamId{2}, {{0, 5, 6, RecordFingerprint{5, 9}}}},
            AddTag{"q4", "ann", 5, 6},
            RemoveTag{"q4", Epoch{5}},

@@ -201,16 +201,16 @@ def test_a_partition_that_was_gained_between_two_streams_is_not_jumped_into(stre
     catch_up(stream, broker, "--from=0:1,1:1")
 
 
-@pytest.mark.known_issue("loss-1141")
 def test_a_restored_table_is_not_read_into_from_past_its_offsets(stream, broker, tmp_path):
     broker.partitions = [log := log_of(*records(0))]
     catch_up(stream, broker)
-    stream.cluster.command("backup", tmp_path)
-    stream.cluster.connect().drop_table("t")
-    stream.cluster.command("restore", tmp_path)
+    for _ in "with its stream", "with none":
+        stream.cluster.command("backup", tmp_path)
+        stream.cluster.connect().drop_table("t")
+        stream.cluster.command("restore", tmp_path)
     log.append(*records(1, 2))
     log.start = 2
-    assert stream.add(broker, check=False)
+    assert "ended at offset 1 of partition 0" in stream.add(broker, check=False)
 
 
 def test_a_table_with_records_passes_new_gaps_once_it_has_caught_up(stream, broker):

@@ -189,6 +189,7 @@ class Restore {
       }
       for (const auto& [name, table] : backup_.tables) {
         load_table(table, made.at(name));
+        note_stream_ends(table, made.at(name));
       }
       return import_users();
     });
@@ -218,6 +219,17 @@ class Restore {
       fmt::print(stderr,
                  "warning: {} is left out, as this cluster has removed a user of that name\n",
                  text_of(user.at("name")));
+    }
+  }
+
+  // So that a new stream cannot begin past them unasked.
+  void note_stream_ends(const SavedTable& table, const Json& made) {
+    for (const char* kind : {"ended_streams", "streams"}) {
+      for (const Json streams = table.description.value(kind, Json::object());
+           const auto& [topic, offsets] : streams.items()) {
+        client_->change("POST", path_of(made, "stream/end"),
+                        {{"topic", topic}, {"offsets", offsets}});
+      }
     }
   }
 

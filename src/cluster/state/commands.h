@@ -611,7 +611,7 @@ using Command =
                  PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
                  FinishCheckedLoad, UnlessHeld, GiveUpRanges, SetMaintenance, AddStream,
                  RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable, WithinRoom,
-                 StageUsers, ChangeRanges>;
+                 StageUsers, ChangeRanges, StreamEnd>;
 
 // The command, but refused unless the permit's user, if any, still has its right and its token.
 Command if_allowed(const ClientChange& permit, Command command);

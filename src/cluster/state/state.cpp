@@ -316,6 +316,11 @@ void ClusterState::run(const RemoveStream& remove, CommandResult& /*result*/) {
   streams_.remove(remove, epoch());
 }
 
+void ClusterState::run(const StreamEnd& end, CommandResult& /*result*/) {
+  if (layout_.table(end.table) == nullptr) throw table_dropped_error();
+  streams_.note(end);
+}
+
 void ClusterState::run(const AdvanceStream& advance, CommandResult& /*result*/) {
   if (!streams_.can_advance(advance)) throw stream_overtaken_error();
   streams_.advance(advance);

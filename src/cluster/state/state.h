@@ -104,6 +104,12 @@ struct AskStreams {
   void serialize(Archive& /*archive*/) {}
 };
 
+struct AskStreamsAndEnds {
+  using Answer = Streams;
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
 // See Streams::last_secret.
 struct AskLastSecret {
   using Answer = Epoch;
@@ -118,9 +124,10 @@ struct AskUnpurgedLoads {
   void serialize(Archive& /*archive*/) {}
 };
 
-using Question = std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts,
-                              AskLoadParts, AskBatch, AskIfAbandoned, AskLoadProgress,
-                              AskLastChanges, AskStreams, AskUnpurgedLoads, AskLastSecret>;
+using Question =
+    std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts, AskLoadParts,
+                 AskBatch, AskIfAbandoned, AskLoadProgress, AskLastChanges, AskStreams,
+                 AskUnpurgedLoads, AskLastSecret, AskStreamsAndEnds>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -210,6 +217,7 @@ class ClusterState final : public StateMachine {
   void run(const CommitChunk& commit, CommandResult& result, bool is_patient = false);
   void run(const AddStream& add, CommandResult& result);
   void run(const RemoveStream& remove, CommandResult& result);
+  void run(const StreamEnd& end, CommandResult& result);
   void run(const AdvanceStream& advance, CommandResult& result);
   void run(const StagePage& stage, CommandResult& result, std::optional<uint64_t> node_memory = {});
   void run(const CommitLoad& commit, CommandResult& result);
@@ -271,6 +279,7 @@ class ClusterState final : public StateMachine {
   Epoch answer(const AskNewestSchema& ask) const;
   AskLastChanges::Answer answer(const AskLastChanges& ask) const;
   AskStreams::Answer answer(const AskStreams& /*ask*/) const { return streams_.all(); }
+  const Streams& answer(const AskStreamsAndEnds& /*ask*/) const { return streams_; }
   Epoch answer(const AskLastSecret& /*ask*/) const { return streams_.last_secret(); }
   AskUnpurgedLoads::Answer answer(const AskUnpurgedLoads& ask) const;
   Incarnation answer(const AskIncarnation& ask) const;

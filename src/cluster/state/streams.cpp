@@ -49,7 +49,7 @@ void Streams::add(const AddStream& add, const Layout& layout, Epoch epoch) {
   if (streams_.size() == kMost) {
     throw Error(ErrorCode::kLimitExceeded, "a cluster can have {} streams", kMost);
   }
-  const auto earlier = std::ranges::find_if(ended_, [&](const Ended& each) {
+  const auto earlier = std::ranges::find_if(ended_, [&](const StreamEnd& each) {
     return each.table == stream.table && each.topic == stream.source.topic;
   });
   if (earlier != ended_.end()) {
@@ -79,7 +79,14 @@ void Streams::remove(const RemoveStream& remove, Epoch epoch) {
   if (!removed) return;
   const StreamInfo& stream = removed.mapped();
   note_properties_of(stream, epoch);
-  if (remove.keeps_offsets) ended_.push_back({stream.table, stream.source.topic, stream.offsets});
+  if (remove.keeps_offsets) note({stream.table, stream.source.topic, stream.offsets});
+}
+
+void Streams::note(const StreamEnd& end) {
+  std::erase_if(ended_, [&](const StreamEnd& each) {
+    return each.table == end.table && each.topic == end.topic;
+  });
+  ended_.push_back(end);
   if (ended_.size() > kMost) ended_.pop_front();
 }
 
@@ -108,7 +115,7 @@ void Streams::advance(const AdvanceStream& advance) {
 void Streams::follow(const LayoutChange& change, const Layout& before, Epoch epoch) {
   if (streams_.empty() && ended_.empty()) return;
   for (const TableId removed : change.removed_tables) {
-    std::erase_if(ended_, [&](const Ended& each) { return each.table == removed; });
+    std::erase_if(ended_, [&](const StreamEnd& each) { return each.table == removed; });
     const auto heir =
         std::ranges::find(change.tables, before.table(removed)->name, &TableInfo::name);
     const TableId next = heir == change.tables.end() ? TableId{} : heir->id;

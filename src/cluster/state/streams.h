@@ -20,12 +20,14 @@ class Streams {
   // Throws its refusal.
   void add(const AddStream& add, const Layout& layout, Epoch epoch);
   void remove(const RemoveStream& remove, Epoch epoch);
+  void note(const StreamEnd& end);
   bool can_advance(const AdvanceStream& advance) const;
   void advance(const AdvanceStream& advance);
   // A stream ends with its table, unless a draft takes that table's place.
   void follow(const LayoutChange& change, const Layout& before, Epoch epoch);
 
   const std::map<StreamId, StreamInfo>& all() const { return streams_; }
+  const std::deque<StreamEnd>& ended() const { return ended_; }
 
   // The log's entries through this epoch may have properties that no stream has any longer.
   Epoch last_secret() const { return last_secret_; }
@@ -39,18 +41,10 @@ class Streams {
   }
 
  private:
-  struct Ended {
-    TableId table;
-    std::string topic;
-    std::map<int32_t, int64_t> offsets;
-
-    CW_FIELDS(table, topic, offsets)
-  };
-
   void change(const StreamInfo& settings, Epoch epoch);
 
   std::map<StreamId, StreamInfo> streams_;
-  std::deque<Ended> ended_;  // The last kMost, oldest first.
+  std::deque<StreamEnd> ended_;  // The last kMost, oldest first.
   Epoch last_secret_;
 };
 

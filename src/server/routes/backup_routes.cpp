@@ -96,7 +96,7 @@ std::map<TableId, uint64_t> published_tables(const Layout& layout) {
 struct BackupPoint {
   Epoch snapshot;
   std::vector<TableId> tables;
-  AskStreams::Answer streams;
+  Streams streams;
 };
 
 // Only the log has the offsets, and this node's layout may be past the epoch of its answer.
@@ -106,11 +106,12 @@ Task<BackupPoint> choose_backup_point(const ApiCall& call) {
   while (true) {
     const auto before = published_tables(view.layout());
     const LogReply reply =
-        co_await store.log().query(encode(Question(AskStreams{})), call.deadline());
+        co_await store.log().query(encode(Question(AskStreamsAndEnds{})), call.deadline());
     co_await store.client().reach(reply.stamp.epoch, call.deadline());
     const auto after = published_tables(view.layout());
-    const auto streams = decode<AskStreams::Answer>(reply.bytes);
-    const Epoch snapshot = streams.empty() ? view.epoch() : reply.stamp.epoch;
+    const auto streams = decode<Streams>(reply.bytes);
+    const Epoch snapshot =
+        streams.all().empty() && streams.ended().empty() ? view.epoch() : reply.stamp.epoch;
     if (snapshot == view.epoch() || before == after)
       co_return BackupPoint{snapshot, keys_of(after), streams};
   }
@@ -136,7 +137,10 @@ Task<HttpResponse> begin_backup(ApiCall& call) {
     Json json = describe_for_backup(view.layout(), *table);
     json["last_change"] = last_changes.at(id).value;
     json["last_purge"] = table->last_purge.epoch.value;
-    for (const auto& [unused, stream] : point.streams) {
+    for (const StreamEnd& end : point.streams.ended()) {
+      if (end.table == id) json["ended_streams"][end.topic] = end.offsets;
+    }
+    for (const auto& [unused, stream] : point.streams.all()) {
       if (stream.table != id) continue;
       const TableInfo* rejects = view.layout().table(stream.rejects);
       json["streams"][stream.source.topic] = stream.offsets;

@@ -79,6 +79,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/tables/*/save-layer", routes::save_layer, kAdmin, kQuiet, "snapshot"},
     {"POST", "/v1/tables/*/restore-page", routes::restore_page, kAdmin, kQuiet,
      "load page deletes"},
+    {"POST", "/v1/tables/*/stream/end", routes::note_stream_end, kAdmin, kQuiet},
     {"POST", "/v1/import-users", routes::import_users, kAdmin, kAudited, "draft"},
 
     {"GET", "/v1/streams", routes::list_streams, kUser},

@@ -56,6 +56,7 @@ Task<HttpResponse> list_streams(ApiCall& call);
 Task<HttpResponse> add_stream(ApiCall& call);
 Task<HttpResponse> change_stream(ApiCall& call);
 Task<HttpResponse> remove_stream(ApiCall& call);
+Task<HttpResponse> note_stream_end(ApiCall& call);
 Task<HttpResponse> skip_in_stream(ApiCall& call);
 
 // write_routes.cpp

@@ -259,6 +259,15 @@ Task<HttpResponse> change_streams(ApiCall& call, std::function<Task<Command>()> 
   co_return json_response(Json::object());
 }
 
+std::string topic_in(const JsonObject& body) {
+  std::string topic = body.text("topic");
+  if (topic.empty() || topic.size() > kMostTopicBytes || percent_encode(topic) != topic) {
+    throw Error(ErrorCode::kInvalidInput,
+                "a topic's name has up to {} letters, digits, '.', '_' and '-'", kMostTopicBytes);
+  }
+  return topic;
+}
+
 // Its properties are secret, so the audit gets the rest.
 JsonObject read_settings(ApiCall& call, std::initializer_list<std::string_view> allowed) {
   const size_t room = std::exchange(call.audited_body, {}).size();
@@ -296,11 +305,7 @@ Task<HttpResponse> list_streams(ApiCall& call) {
 Task<HttpResponse> add_stream(ApiCall& call) {
   const JsonObject body =
       read_settings(call, {"topic", "brokers", "properties", "rejects", "ignore", "from"});
-  const std::string topic = body.text("topic");
-  if (topic.empty() || topic.size() > kMostTopicBytes || percent_encode(topic) != topic) {
-    throw Error(ErrorCode::kInvalidInput,
-                "a topic's name has up to {} letters, digits, '.', '_' and '-'", kMostTopicBytes);
-  }
+  const std::string topic = topic_in(body);
   co_return co_await change_streams(call, [&]() -> Task<Command> {
     co_await call.context.store.client().refresh(call.deadline());
     const TableInfo table = co_await call.find_table();
@@ -352,6 +357,26 @@ Task<HttpResponse> remove_stream(ApiCall& call) {
   co_return co_await change_streams(call, [&]() -> Task<Command> {
     co_return RemoveStream{(co_await find_stream(call, body.text("topic", ""))).id,
                            /*keeps_offsets=*/true};
+  });
+}
+
+Task<HttpResponse> note_stream_end(ApiCall& call) {
+  const JsonObject body = call.json_body({"topic", "offsets"});
+  StreamEnd end{.topic = topic_in(body)};
+  for (const Json& pair : body.require("offsets", Json::value_t::array)) {
+    if (!pair.is_array() || pair.size() != 2 ||
+        !std::ranges::all_of(pair, &Json::is_number_unsigned)) {
+      throw Error(ErrorCode::kInvalidInput, "'offsets' has pairs of a partition and an offset");
+    }
+    end.offsets[pair.at(0)] = pair.at(1);
+  }
+  co_return co_await change_streams(call, [&]() -> Task<Command> {
+    const TableInfo table = co_await call.find_table();
+    if (!table.draft) {
+      throw Error(ErrorCode::kInvalidInput, "only a table in a draft takes a stream's end");
+    }
+    end.table = table.id;
+    co_return end;
   });
 }
 
