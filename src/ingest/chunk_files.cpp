@@ -335,7 +335,11 @@ Task<> ChunkFiles::drop(const std::set<ChunkId>& chunks, Epoch trim) {
     auto found = places_.find(id);
     if (found != places_.end() && found->second.expiry != kLastEpoch) release(id);
   }
-  std::erase_if(commits_, [&](const auto& entry) { return entry.second <= trim; });
+  // A commit that it has heard of since `chunks` were chosen is for the next call.
+  std::erase_if(commits_, [&](const auto& entry) {
+    const auto kept = places_.find(entry.first);
+    return entry.second <= trim && (kept == places_.end() || kept->second.expiry == kLastEpoch);
+  });
   std::set<uint64_t> unused = files_;
   for (const auto& [id, place] : places_) {
     unused.erase(place.file);
