@@ -90,9 +90,8 @@ def own_time_library():
     folder = tempfile.mkdtemp(prefix="chunkwise-own-time-")
     atexit.register(shutil.rmtree, folder)
     source, library = Path(__file__).with_name("own_time.cpp"), f"{folder}/own_time.so"
-    subprocess.run(
-        ["clang++-19", "-std=c++20", "-O2", "-shared", "-fPIC", source, "-o", library], check=True
-    )
+    options = ["-std=c++20", "-O2", "-fno-builtin", "-shared", "-fPIC"]
+    subprocess.run(["clang++-19", *options, source, "-o", library], check=True)
     return library
 
 

@@ -5,7 +5,11 @@
 // free a socket's buffers on that core hands the whole list back, and is charged for it. So a call
 // on a socket counts for at most what its bytes could cost. A soft interrupt can hand the list
 // back too, so a long turn of the main thread is excused its core's time in those, up to its own
-// time in the kernel. Everything else counts in full.
+// time in the kernel.
+//
+// A virtual machine gives its free memory back to the host, and the thread that next touches it is
+// charged for the host's work. So the main thread's large copies count for at most what their bytes
+// could cost, too. Everything else counts in full.
 #include <dlfcn.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -30,8 +34,10 @@ constexpr int64_t kMostLeftOut = 200'000'000;  // Twice the longest that was see
 constexpr int64_t kMostInSoftInterrupts = 50'000'000;  // The most that was traced is 44 ms.
 constexpr int64_t kLongTurn = 25'000'000;
 constexpr int64_t kBetweenCounts = 50'000'000;
+constexpr size_t kLargeCopyBytes = 64 << 10;
 
-thread_local int64_t not_its_own = 0;
+[[gnu::tls_model("initial-exec")]] thread_local int64_t not_its_own = 0;
+[[gnu::tls_model("initial-exec")]] thread_local bool is_measured = false;
 
 template <typename Function>
 Function* original(const char* name) {
@@ -97,13 +103,26 @@ void excuse_soft_interrupts() {
   last_reading = thread_time() - not_its_own;
 }
 
+void excuse_all_but(int64_t most, int64_t since) {
+  not_its_own += std::clamp<int64_t>(thread_time() - since - most, 0, kMostLeftOut);
+}
+
+template <typename Source>
+void* copied(void* (*given)(void*, Source, size_t, size_t), void* to, Source from, size_t bytes) {
+  auto* volatile call = given;  // Or the compiler would turn it back into a call of memmove.
+  if (bytes < kLargeCopyBytes || !is_measured) return call(to, from, bytes, bytes);
+  const int64_t before = thread_time();
+  call(to, from, bytes, bytes);
+  excuse_all_but(kMostPerByte * static_cast<int64_t>(bytes), before);
+  return to;
+}
+
 template <typename Function, typename... Arguments>
 ssize_t charged(Function* call, Arguments... arguments) {
   const int64_t before = thread_time();
   const ssize_t bytes = call(arguments...);
   const int error = errno;
-  const int64_t most = kMostPerCall + (kMostPerByte * std::max<int64_t>(bytes, 0));
-  not_its_own += std::clamp<int64_t>(thread_time() - before - most, 0, kMostLeftOut);
+  excuse_all_but(kMostPerCall + (kMostPerByte * std::max<int64_t>(bytes, 0)), before);
   errno = error;
   return bytes;
 }
@@ -116,10 +135,27 @@ extern "C" {
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock != CLOCK_THREAD_CPUTIME_ID) return read_clock(clock, time);
   static thread_local const bool is_main = gettid() == getpid();
+  is_measured = is_main;
   if (is_main) excuse_soft_interrupts();
   const int64_t own = thread_time() - not_its_own;
   *time = {own / kNanosecondsPerSecond, own % kNanosecondsPerSecond};
   return 0;
+}
+
+// The C library's own copies, by other names. Looking them up would itself copy.
+void* library_move(void*, const void*, size_t, size_t) __asm__("__memmove_chk");
+void* library_fill(void*, int, size_t, size_t) __asm__("__memset_chk");
+
+void* memcpy(void* to, const void* from, size_t bytes) noexcept {
+  return copied(library_move, to, from, bytes);
+}
+
+void* memmove(void* to, const void* from, size_t bytes) noexcept {
+  return copied(library_move, to, from, bytes);
+}
+
+void* memset(void* to, int value, size_t bytes) noexcept {
+  return copied(library_fill, to, value, bytes);
 }
 
 ssize_t recv(int socket, void* buffer, size_t size, int flags) {
