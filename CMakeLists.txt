@@ -26,3 +26,7 @@ foreach(list IN LISTS extra_lists)
 endforeach()
 
 include(cmake/runners.cmake)
+
+add_library(tidy_own_code MODULE EXCLUDE_FROM_ALL tools/tidy_own_code.cpp)
+target_include_directories(tidy_own_code SYSTEM PRIVATE ${LLVM_INCLUDE_DIRS})
+set_target_properties(tidy_own_code PROPERTIES LINK_OPTIONS "")
