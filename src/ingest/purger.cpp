@@ -81,12 +81,14 @@ Task<> Purger::purge(Epoch epoch) {
                     [&]() -> Task<bool> { co_return node_.member.compact_through(last_entry); });
   compacted_ = last_entry;
   co_await node_.member.remove_unused_files();
-  co_await wait_for(
-      "the ranges that it lacks to be copied or given up, as it keeps manifest-unread until then",
-      [&]() -> Task<bool> {
-        co_await tidy_store();
-        co_return !node_.store.has_earlier_manifests();
-      });
+  co_await wait_for(node_.store.has_earlier_manifests()
+                        ? "the ranges that it lacks to be copied or given up, as it keeps "
+                          "manifest-unread until then"
+                        : "its unused files to be removed",
+                    [&]() -> Task<bool> {
+                      co_await tidy_store();
+                      co_return !node_.store.has_earlier_manifests();
+                    });
   const auto is_in_log = [this](FileId id) { return node_.holder.is_in_log(ChunkId{id}); };
   // Last, as a copy from a peer may undo it at any time.
   co_await wait_for("its segments to be written anew, or its outdated copies to be replaced",
