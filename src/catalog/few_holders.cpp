@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
-
 namespace chunkwise::catalog {
 namespace {
 
@@ -41,7 +39,6 @@ bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load>
   }
   const double largest = std::ranges::max(offers);
   if (largest > std::max(entry_cost, std::min(most, kRunPerWait * usual))) return false;
-  if (!CW_OPTIMISE("few_holders")) return false;
 
   const double fee = (kFee * usual + entry_cost) * largest;
   const double usual_speed = median(loads, &Quotas::Load::speed);
@@ -83,8 +80,7 @@ void give_each_busy_group_to_one(std::span<Quotas::Demand> groups,
     };
     const size_t best = std::ranges::min(
         group.holders, {}, [&](size_t holder) { return loads[holder].backlog + run_time(holder); });
-    if (given[best] + group.cost > most || run_time(best) > kRunPerWait * loads[best].backlog ||
-        !CW_OPTIMISE("few_holders")) {
+    if (given[best] + group.cost > most || run_time(best) > kRunPerWait * loads[best].backlog) {
       continue;
     }
     given[best] += group.cost;

@@ -3,7 +3,6 @@
 #include <chrono>
 
 #include "base/loop_place.h"
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "driver/loop_runner.h"
 #include "driver/picker.h"
@@ -86,7 +85,7 @@ class TableStream : public KeyedStream {
   void move_horizon() {
     constexpr uint64_t kHorizonsInThreshold = 2;
     if (horizon_ && !keys_.contains(*horizon_)) horizon_.reset();
-    if (horizon_ || stops_ < 2 || !Picker::pays(context_) || !CW_OPTIMISE("short_passes")) return;
+    if (horizon_ || stops_ < 2 || !Picker::pays(context_)) return;
     const Schema& schema = context_.table.schema();
     const Page page = context_.table.read_page(
         {keys_, schema.key, Holding::threshold / kHorizonsInThreshold + 1});

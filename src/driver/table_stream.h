@@ -30,8 +30,7 @@ struct StreamContext {
   Explanation* explanation = nullptr;
   const StreamContext* home = nullptr;  // For a second table, that of the job's own.
 
-  mutable std::map<Bytes, Misfit> lessons;  // For Holding, as is this:
-  mutable Sieves sieves;
+  mutable std::map<Bytes, Misfit> lessons;  // For Holding.
   // What stand-ins refer to, for a part of a pass that has ended (hot/workspace.h).
   mutable std::vector<std::shared_ptr<const void>> retained;
 };

@@ -1,7 +1,6 @@
 #include "jobs/arguments.h"
 
 #include "base/compression.h"
-#include "base/optimisation.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -44,8 +43,7 @@ Task<> pack_arguments(Context& context, exchange::Space& space, Round& round, co
 
   const Bytes start(context.executor.arguments_for_merges(arguments));
   if (fits_order) {
-    const bool packs = CW_OPTIMISE("packed_arguments");
-    Bytes sent = packs ? start + compress(arguments, kPackingLevel) : arguments;
+    Bytes sent = start + compress(arguments, kPackingLevel);
     if (sent.size() * most_orders <= kMostInAllOrders ||
         sent.size() * readers_of(layout, round, keys).size() <= kMostInAllOrders) {
       if (sent.size() >= arguments.size()) co_return;

@@ -1,6 +1,5 @@
 #include "jobs/cell_catalog.h"
 
-#include "base/optimisation.h"
 #include "jobs/outline.h"
 
 namespace chunkwise::jobs {
@@ -76,8 +75,7 @@ catalog::Holders holders_of(const Range& range) {
 
 bool CellCatalog::is_recent() const {
   return catalog_ && order_.size() >= kRangesWorthKeeping &&
-         context_.env.now() - built_ < kLifePerRange * order_.size() &&
-         CW_OPTIMISE("lasting_catalogs");
+         context_.env.now() - built_ < kLifePerRange * order_.size();
 }
 
 void CellCatalog::follow_layout() {

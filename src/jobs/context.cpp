@@ -1,7 +1,6 @@
 #include "jobs/context.h"
 
 #include "base/compression.h"
-#include "base/optimisation.h"
 #include "ingest/offload.h"
 
 namespace chunkwise::jobs {
@@ -37,7 +36,7 @@ Task<Bytes> pack(Context& context, T& value) {
   const size_t bytes = bytes_of(value);
   // The nodes of a single cell may share a machine, where a byte costs next to nothing.
   if (context.view.layout().cells().size() < 2 || bytes < kLeastPackedBytes ||
-      bytes > kMostPackedBytes || !CW_OPTIMISE("packed_shares_and_answers")) {
+      bytes > kMostPackedBytes) {
     co_return Bytes();
   }
   auto work = [plain = std::exchange(value, {})] { return compress(encode(plain), /*level=*/1); };

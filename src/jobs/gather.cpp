@@ -258,8 +258,7 @@ class Gathering {
     }
     if (stop) note_stop(*stop);
     // The round will be run again, and half of the answers show well enough what its calls hold.
-    if (is_void_ && 2 * durations_.size() > requests_.size() && !ledger_.complete() &&
-        CW_OPTIMISE("short_void_rounds")) {
+    if (is_void_ && 2 * durations_.size() > requests_.size() && !ledger_.complete()) {
       leave_unread({});
     }
     if (auto* known = route_.obstacle; known && *known && !ledger_.lacks((*known)->refusal.keys)) {

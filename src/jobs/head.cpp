@@ -1,6 +1,5 @@
 #include "jobs/head.h"
 
-#include "base/optimisation.h"
 #include "jobs/merge.h"
 #include "jobs/small_runs.h"
 
@@ -218,8 +217,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
     // A lane gains nothing from balance, and each further holder is a wait.
     const bool is_lone_lane =
         round.relay && !keys.empty() &&
-        order.share.seeds.upper_bound(keys.intervals().front().begin) == order.share.seeds.end() &&
-        CW_OPTIMISE("long_legs");
+        order.share.seeds.upper_bound(keys.intervals().front().begin) == order.share.seeds.end();
     catalog::Holder last = 0;
     const MakeChunk make = [&](ChunkSize size, const KeyInterval& stretch,
                                catalog::Holders holders) {

@@ -177,7 +177,7 @@ double Programs::cautious_seconds_per_record(const Round& round) const {
 }
 
 double Programs::loading_seconds(const Round& round) {
-  if (!round.broadcast || !CW_OPTIMISE("few_loads_of_arguments")) return 0;
+  if (!round.broadcast) return 0;
   return std::min(kMostLoadingSeconds, double(round.broadcast->bytes) * kSecondsPerArgumentByte);
 }
 

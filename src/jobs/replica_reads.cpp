@@ -1,6 +1,5 @@
 #include "jobs/replica_reads.h"
 
-#include "base/optimisation.h"
 #include "catalog/intervals.h"
 
 namespace chunkwise::jobs {
@@ -94,8 +93,7 @@ Task<ReplicaReads> open_replicas(Context& context, const Order& order) {
     throw Error(ErrorCode::kStale, "{} does not know the table or its columns",
                 context.env.address());
   }
-  const bool joins =
-      round.page_records == 0 && context.settings.cut_ranges && CW_OPTIMISE("joined_ranges");
+  const bool joins = round.page_records == 0 && context.settings.cut_ranges;
   std::vector<Wanted> wanted;
   for (const KeyInterval& run : order.share.runs) {
     add_stretches(wanted, context.view.layout(), order, run, joins ? kMostRangesInView : 1);

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "base/optimisation.h"
-
 namespace chunkwise::jobs {
 namespace {
 
@@ -25,7 +23,7 @@ std::vector<SmallRuns> copy_small_runs(Context& context, const Round& round,
   }
   std::vector<RunRows> rows =
       context.scratch.read_small_runs(round.source.inventory.space, ids, kMostBytes);
-  if (rows.empty() || !CW_OPTIMISE("runs_in_answers")) return {};
+  if (rows.empty()) return {};
   std::vector<SmallRuns> all;
   for (size_t i = 0; i < ids.size(); ++i) {
     if (ids[i].index == 0) all.push_back({ids[i].piece, self});

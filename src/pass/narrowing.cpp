@@ -45,15 +45,10 @@ std::optional<Value> as_column_value(ColumnType type, py::handle object) {
   return std::nullopt;
 }
 
-struct Operand {
-  Key key;
-  Value value;
-};
-
 // The values that `condition` compares with, from the least to the greatest. Those between are
 // sorted only if each is sought.
-std::optional<std::vector<Operand>> operands_of(const Condition& condition, const Schema& schema,
-                                                Interpreter& interpreter) {
+std::optional<std::vector<Key>> operands_of(const Condition& condition, const Schema& schema,
+                                            Interpreter& interpreter) {
   py::object operands = interpreter.call(condition.value);
   PyObject* raw = operands.ptr();
   if (condition.relation != "in") {
@@ -67,39 +62,36 @@ std::optional<std::vector<Operand>> operands_of(const Condition& condition, cons
   if (is_hashed && condition.relation != "in" && condition.relation != "==") return std::nullopt;
   const Schema alone{.columns = {{.type = type, .is_hashed = is_hashed}}, .key = {0}};
   const bool seeks_each = condition.column == schema.key.front() && py::len(operands) <= kMaxSeeks;
-  std::vector<Operand> keys;
+  std::vector<Key> keys;
   for (const py::handle operand : operands) {
     const auto value = as_column_value(type, operand);
     if (!value) return std::nullopt;
     const Field field = value->as_field();
-    keys.push_back({make_key(alone, std::span(&field, 1)), *value});
+    keys.push_back(make_key(alone, std::span(&field, 1)));
   }
   if (seeks_each || keys.empty()) {
-    std::ranges::sort(keys, {}, &Operand::key);
+    std::ranges::sort(keys);
   } else {
-    std::swap(keys.front(), *std::ranges::min_element(keys, {}, &Operand::key));
-    std::swap(keys.back(), *std::ranges::max_element(keys, {}, &Operand::key));
+    std::swap(keys.front(), *std::ranges::min_element(keys));
+    std::swap(keys.back(), *std::ranges::max_element(keys));
   }
   return keys;
 }
 
-void apply(const Condition& condition, const std::vector<Operand>& operands, const Schema& schema,
+void apply(const Condition& condition, const std::vector<Key>& operands, const Schema& schema,
            Narrowing& narrowing) {
   if (operands.empty()) {
     narrowing.keys = {};
     return;
   }
   ColumnBounds bounds{condition.column};
-  if (!condition.relation.starts_with('<')) bounds.low = operands.front().key;
-  if (!condition.relation.starts_with('>')) bounds.high = operands.back().key;
+  if (!condition.relation.starts_with('<')) bounds.low = operands.front();
+  if (!condition.relation.starts_with('>')) bounds.high = operands.back();
   if (condition.column != schema.key.front()) {
-    narrowing.limits.push_back({condition.column, bounds.low ? operands.front().value : Value(),
-                                bounds.high ? operands.back().value : Value()});
     narrowing.bounds.push_back(std::move(bounds));
   } else if (condition.relation == "in" && operands.size() <= kMaxSeeks) {
     std::vector<KeyInterval> members;
-    std::ranges::transform(operands, std::back_inserter(members), KeyInterval::with_prefix,
-                           &Operand::key);
+    std::ranges::transform(operands, std::back_inserter(members), KeyInterval::with_prefix);
     narrowing.keys = narrowing.keys.intersect(KeySet(std::move(members)));
   } else {
     narrowing.keys = narrowing.keys.intersect(

@@ -8,16 +8,8 @@
 namespace chunkwise {
 
 struct Narrowing {
-  // Either may be unbound.
-  struct Limits {
-    ColumnIndex column = 0;
-    Value low;
-    Value high;
-  };
-
   KeySet keys;
   std::vector<ColumnBounds> bounds;
-  std::vector<Limits> limits;  // The same, as values.
 };
 
 Narrowing narrow(const Plan& plan, const KeySet& keys, Interpreter& interpreter);

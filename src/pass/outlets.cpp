@@ -35,10 +35,6 @@ constexpr uint64_t kGroupsWorthAGuess = 1024;
 // times.
 constexpr uint64_t kTrialsInLimit = 32;
 constexpr uint64_t kSafetyOfForecast = 2;
-// A sieve's few records are cheap to regroup. If they are joined, the job holds its state already,
-// so a fold that hardly shrinks them is given up soon.
-constexpr uint64_t kSiftedTrialsInLimit = 8;
-constexpr double kMostGroupsPerSifted = 0.25;
 // Sending a row takes about as long as passing over this many records.
 constexpr uint64_t kRecordsPerMovedRow = 24;
 // A relay visits every holder in turn. Past this many records, in terms of Holding::threshold, a
@@ -151,7 +147,7 @@ bool Outlets::can_stream(const LogRoute& route) const {
       if (packing) for_each_leaf(*packing, [&](Packing& leaf) { can &= !leaf.boxed; });
     }
   }
-  return can && CW_OPTIMISE("streamed_logs");
+  return can;
 }
 
 Program Outlets::program() const {
@@ -193,8 +189,7 @@ void Outlets::consider_relay(const LogRoute& route) const {
   }
   const double longest = kThresholdsInLongRelay + kMoreForEachCall * calls_per_record;
   const bool is_too_long = keys >= kKeysWorthLanes &&
-                           double(source_.rough_size()) > longest * double(Holding::threshold) &&
-                           CW_OPTIMISE("regrouped_relays");
+                           double(source_.rough_size()) > longest * double(Holding::threshold);
   if (keys > 0 && !is_too_long) ask_for_relay(Carrying::kAllIfSerial);
 }
 
@@ -208,7 +203,7 @@ bool Outlets::may_carry_otherwise() const {
          context_.carrying != Carrying::kScalars && source_.rough_size() > Holding::threshold;
 }
 
-void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const {
+void Outlets::configure(RoundArguments& arguments, uint64_t records) const {
   std::vector<SinkOptions>& options = arguments.inputs.sinks;
   arguments.portion =
       std::clamp<uint64_t>(Holding::threshold / kPortionsInLimit, 1, arguments.portion);
@@ -221,13 +216,10 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sif
       if (!outlet.is_limited) break;
       const uint64_t most = options[sink].most_rows = most_rows_of(*outlet.log);
       if (outlet.route || outlet.leaders.count > 0) continue;
-      if (CW_OPTIMISE("forecast_groups")) options[sink].all_records = records;
+      options[sink].all_records = records;
       if (outlet.log->grows_steadily && records > 0) {
         options[sink].trial_rows = most / kTrialsInLimit;
         options[sink].most_per_record = double(kSafetyOfForecast * most) / double(records);
-      } else if (is_sifted_join && records > most) {
-        options[sink].trial_rows = most / kSiftedTrialsInLimit;
-        options[sink].most_per_record = kMostGroupsPerSifted;
       }
     }
     if (outlet.leaders.count > 0) {

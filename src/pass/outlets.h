@@ -57,7 +57,7 @@ class Outlets {
   bool writes_rows() const;
   bool may_carry_otherwise() const;  // If the pass asks for another Carrying.
   // The rounds will read about this many `records`, or else that is zero.
-  void configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const;
+  void configure(RoundArguments& arguments, uint64_t records) const;
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
   std::vector<LargeLog> large_logs() const;

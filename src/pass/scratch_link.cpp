@@ -37,16 +37,6 @@ ScratchLink::Ptr ScratchLink::join(const ScratchLink& side,
   return link;
 }
 
-ScratchLink::Ptr ScratchLink::narrowed_to(const ScratchLink& part, ColumnPlaces places) const {
-  CW_CHECK(!source_.table);
-  auto link = std::make_shared<ScratchLink>(*this);
-  link->table_ = part.table_;
-  link->source_.table = part.table_.id;
-  link->source_.places = std::move(places);
-  link->leases_.push_back(part.leases_.front());
-  return link;
-}
-
 RoundResult ScratchLink::run_round(const RoundRequest& request) {
   RoundRequest aimed = request;
   aimed.source = source_;

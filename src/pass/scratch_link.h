@@ -23,9 +23,6 @@ class ScratchLink final : public TableLink {
   // This source with one more side (see Side). `side` has none of its own.
   Ptr join(const ScratchLink& side, std::vector<ColumnIndex> columns) const;
 
-  // This source, which is the job's table with any sides, but with the records of `part`.
-  Ptr narrowed_to(const ScratchLink& part, ColumnPlaces places) const;
-
   // Zeros for the job's own table.
   const ScratchTable& table() const { return table_; }
 

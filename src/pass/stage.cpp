@@ -140,22 +140,19 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outl
       (context_.carrying == Carrying::kAll || context_.carrying == Carrying::kAllIfSerial) &&
       is_first_ && has_serial_carry(plan_) && !plan_.totals;
   const std::map<Key, Seed> seeds = plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
-  if (may_sift()) context_.holding.sieves->count_pass(narrowing);
   while (true) {
     if (const auto large = outlets.large_logs();
         is_first_ && !large.empty() && context_.holding.review && !context_.holding.review(large)) {
       throw PassFailed{PassFailed::Remedy::kWithdrawn};
     }
-    const ScratchLink::Ptr sifted = sift(narrowing, outlets);
-    TableLink& table = sifted ? *sifted : table_;
-    Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table, interpreter_,
-                  context_.definitions, context_.receipt);
+    Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table_,
+                  interpreter_, context_.definitions, context_.receipt);
     // The driver may have run the loop's first records itself.
     const bool reads_rest =
         narrowing.keys == keys && keys.intervals().size() == 1 && !keys.intervals().front().end;
-    outlets.configure(rounds.arguments(), reads_rest ? table.rough_size() : 0, sifted && joined_);
+    outlets.configure(rounds.arguments(), reads_rest ? table_.rough_size() : 0);
     verdict_ = {};
-    const HotPass hot{plan_, rounds, table, context_, verdict_.why_partly};
+    const HotPass hot{plan_, rounds, table_, context_, verdict_.why_partly};
     rounds.split_key = [&](const HotKey& key) { return split_hot_key(hot, key); };
     rounds.arguments().is_relayed = is_relayed;
     if (outlets.may_carry_otherwise() || is_relayed) rounds.leg = first_leg();
@@ -182,22 +179,6 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outl
                        .carrying = is_relayed ? Carrying::kBounded : Carrying::kScalars};
     }
   }
-}
-
-bool PassStage::may_sift() const {
-  const auto* const scratch = dynamic_cast<const ScratchLink*>(&table_);
-  return context_.may_regroup && context_.holding.sieves != nullptr &&
-         (scratch != nullptr ? !scratch->table().id : &table_ == context_.holding.job);
-}
-
-// Null if the rounds must read the table itself.
-ScratchLink::Ptr PassStage::sift(const Narrowing& narrowing, const Outlets& outlets) {
-  if (!may_sift()) return nullptr;
-  const Sieve* const sieve = context_.holding.sieves->find(
-      narrowing, plan_.program.columns(), outlets.writes_rows() || joined_, context_);
-  sifted_out_ = sieve != nullptr ? sieve->left_out : 0;
-  if (sieve == nullptr) return nullptr;
-  return (joined_ ? joined_ : ScratchLink::of(table_))->narrowed_to(*sieve->table, sieve->places);
 }
 
 // Runs the totals, and scans them on a copy of the state to get each piece's true carry.

@@ -38,10 +38,7 @@ class PassStage {
   void commit();
 
   const Link& link() const { return link_; }
-  // With those that a sieve spared it from reading.
-  uint64_t records() const {
-    return link_.records + (link_.end == LinkEnd::kStop ? 0 : sifted_out_);
-  }
+  uint64_t records() const { return link_.records; }
   const Verdict& verdict() const { return verdict_; }
   std::vector<py::object>& variables() { return variables_; }
 
@@ -61,8 +58,6 @@ class PassStage {
   std::vector<GatheredLog> run_rounds(const KeySet& keys, Outlets& outlets);
   std::optional<Misfit> follow_all(std::vector<GatheredLog> logs);
   std::unique_ptr<Consumer> consumer_of(const GatheredLog& gathered);
-  bool may_sift() const;
-  ScratchLink::Ptr sift(const Narrowing& narrowing, const Outlets& outlets);
   std::map<Key, Seed> prefix_seeds(const Narrowing& narrowing);
   bool carries_more_than_totals() const;
   [[noreturn]] void throw_first_stop();
@@ -91,7 +86,6 @@ class PassStage {
 
   Narrowing narrowing_;
   Link link_;
-  uint64_t sifted_out_ = 0;
   Verdict verdict_;
   std::vector<Next> next_;
   std::vector<Made> made_;

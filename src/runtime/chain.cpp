@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 
 namespace chunkwise {
@@ -406,7 +405,7 @@ bool Chain::pass_over_idle_links(std::vector<Rerun>& lanes) const {
                !(carries_across_keys(program_) || may_straddle(program_.schema, begin_of(link)));
       });
     }
-    if (std::cmp_less(end - first, kIdlePiecesInLane) || !CW_OPTIMISE("idle_pieces")) {
+    if (std::cmp_less(end - first, kIdlePiecesInLane)) {
       lanes.push_back(std::move(lane));
       continue;
     }
@@ -458,8 +457,7 @@ std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
   } else {
     LaneReach reach{std::max(trusted, tries_.least_lane),
                     std::max(kLaneGrowth * trusted, tries_.least_lane)};
-    if (tries_.way == Way::kLanes && seams.window() == 0 && CW_OPTIMISE("idle_pieces"))
-      reach.idle_pieces = kIdlePiecesInLane;
+    if (tries_.way == Way::kLanes && seams.window() == 0) reach.idle_pieces = kIdlePiecesInLane;
     lanes = seams.lanes(reach);
   }
   // Unread keys may be most of the table, and are better run side by side.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "runtime/float_sum.h"
 #include "runtime/group_forecast.h"
@@ -174,8 +173,7 @@ class PieceRunner {
     // Many such pieces would merge into one link, which only one lane through them all can repair.
     const bool is_idle = done() && records_read_ < kFewRecords && !links_.empty() &&
                          links_.back().end == LinkEnd::kOpen && carry_ == seed_.carry;
-    if (is_idle && piece_.interval.end && CW_OPTIMISE("idle_pieces"))
-      links_.back().end = LinkEnd::kCheckpoint;
+    if (is_idle && piece_.interval.end) links_.back().end = LinkEnd::kCheckpoint;
   }
 
   void run_leg(const Leg& leg) {

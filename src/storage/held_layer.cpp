@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "storage/block_index.h"
 
@@ -174,7 +173,7 @@ SolidBlocks find_solid_blocks(std::span<const HeldLayer> layers) {
   };
   const auto is_unmeasured = [](const HeldLayer& held) { return held.extent.records == 0; };
   if (upper.size() > kMaxLayersWithSolidBlocks || std::ranges::none_of(upper, has_two) ||
-      std::ranges::any_of(upper, is_unmeasured) || !CW_OPTIMISE("solid_blocks")) {
+      std::ranges::any_of(upper, is_unmeasured)) {
     return solid;
   }
   struct Start {

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 
 namespace chunkwise {
@@ -463,8 +462,8 @@ Task<Layer> Upkeep::encode_own_layer(std::function<Layer()> encode, uint64_t byt
                                      bool reads_files) {
   const auto charge = readers_bytes_.charge(bytes);
   // On a large node one thread could not keep up even with small ones.
-  const bool is_aside = reads_files || bytes > kFewWrittenBytes ||
-                        (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
+  const bool is_aside =
+      reads_files || bytes > kFewWrittenBytes || store_.replicas_.size() > kManyReplicas;
   // It ends the way of a write, and must not wait behind a job's sorting.
   Layer layer = is_aside ? co_await store_.env_.offload(std::move(encode),
                                                         reads_files ? Haste::kJob : Haste::kWrite)

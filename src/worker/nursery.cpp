@@ -14,7 +14,6 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "worker/heap.h"
 #include "worker/page_file.h"
@@ -202,8 +201,7 @@ void Nursery::note_user(const std::string& user) {
 }
 
 bool Nursery::shares_children() const {
-  return can_share_ && user_changed_ && env_.now() - *user_changed_ < settings_.worker_idle_time &&
-         CW_OPTIMISE("shared_processes");
+  return can_share_ && user_changed_ && env_.now() - *user_changed_ < settings_.worker_idle_time;
 }
 
 void Nursery::set_background_user(std::string user) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "collections/demands/algebra.h"
 #include "collections/demands/lazy_sort.h"
@@ -102,7 +101,7 @@ std::optional<SortOptions> sort_options(const py::dict& keywords) {
 py::object sort_anywhere(py::handle iterable, py::object key, bool reverse,
                          const std::string& name) {
   auto items = py::reinterpret_borrow<py::object>(iterable);
-  if (!reverse && is_in_key_order(items) && begins_table_key(key) && CW_OPTIMISE("sorted_already"))
+  if (!reverse && is_in_key_order(items) && begins_table_key(key))
     return StandIn::make(py::list(), entries_of(items), name);
   if (key.is_none()) items = in_any_order_if_sortable(items);
   // Keys differ, so the values are never compared.

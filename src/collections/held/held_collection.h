@@ -8,7 +8,6 @@
 
 #include "cpython/convert.h"
 #include "pass/scratch_link.h"
-#include "pass/sieves.h"
 #include "plan/plan.h"
 #include "runtime/outputs.h"
 
@@ -99,15 +98,13 @@ struct Holding {
 
   // What the job's earlier passes have found too large, by their programs.
   std::map<Bytes, Misfit>* lessons = nullptr;
-  Sieves* sieves = nullptr;
   // Asked before the first stage writes rows. If it says no, the pass is withdrawn.
   using Review = std::function<bool(std::span<const LargeLog>)>;
   Review review;
   bool must_finish = false;    // It is withdrawn if it stops, too.
   int64_t position_bound = 0;  // That of a source whose rows are out of order.
   const StreamContext* stream = nullptr;
-  int hot_keys_around = 0;   // Those that the pass is a part of (hot/hot_key.h).
-  bool reads_again = false;  // The job seems to make more passes over its table.
+  int hot_keys_around = 0;  // Those that the pass is a part of (hot/hot_key.h).
 };
 
 }  // namespace chunkwise

@@ -269,10 +269,7 @@ Holding HeldLoop::holding() const {
   Holding holding{.job = &context_.table,
                   .takes_open_items = true,
                   .lessons = &context_.lessons,
-                  .sieves = &context_.sieves,
-                  .stream = &context_,
-                  .reads_again = source_ == nullptr && !nest_.empty() &&
-                                 is_iterated_again(*nest_.front().loop)};
+                  .stream = &context_};
   for (const Origin& origin : origins_) {
     if (origin.variable) holding.variables[*origin.variable] = origin.remote->whole();
   }

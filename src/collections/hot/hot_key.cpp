@@ -46,7 +46,7 @@ bool may_stay_small(std::span<const Value> carry) {
 bool may_fold(const Plan& plan, const HotKey& key) {
   constexpr size_t kMostKeys = 2;
   return key.rank <= kMostKeys && window_in(key.rerun.seed.carry) == 0 &&
-         analysis::has_excerpts(plan) && CW_OPTIMISE("bounded_hot_keys");
+         analysis::has_excerpts(plan);
 }
 
 class HotKeyRunner {

@@ -243,9 +243,7 @@ class LazyPass {
       auto all = results_of(variables | more);
       if (all && !all->has_others) results = std::move(all);
     }
-    const bool is_one_stage =
-        !choice_ && std::ranges::all_of(logs, completes_entries) &&
-        ((logs.size() == 1 && results->variables() == variables) || CW_OPTIMISE("cogrouped_dicts"));
+    const bool is_one_stage = !choice_ && std::ranges::all_of(logs, completes_entries);
     Choice choice{std::move(*results), choice_ ? choice_->estimate : estimate_for(planned_),
                   is_one_stage};
     learn_size(choice.estimate, logs);

@@ -71,7 +71,6 @@ std::optional<Recipe::Outcome> Recipe::run(const LoweredLoop& form, const KeySet
   return run_with(form, keys,
                   {.job = &context_.table,
                    .lessons = &context_.lessons,
-                   .sieves = &context_.sieves,
                    .review = std::move(review),
                    .stream = &context_});
 }

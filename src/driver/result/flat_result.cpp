@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
-
 namespace chunkwise {
 namespace {
 
@@ -34,7 +32,7 @@ std::optional<FlatResult> FlatResult::of(const ResultEntries& entries) {
   flat.has_records_ = !flat.is_dict_ && !is_set && format.value->whole.kind == Kind::kRecord;
   const bool is_flat = ((!flat.is_dict_ && !is_set) || flat.add_fields(*format.key)) &&
                        (is_set || flat.has_records_ || flat.add_fields(*format.value));
-  return is_flat && CW_OPTIMISE("saved_by_columns") ? std::optional(std::move(flat)) : std::nullopt;
+  return is_flat ? std::optional(std::move(flat)) : std::nullopt;
 }
 
 bool FlatResult::add_fields(const Packing& packing) {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/optimisation.h"
 #include "cpython/convert.h"
 #include "cpython/records.h"
 #include "cpython/scalars.h"
@@ -207,7 +206,7 @@ py::object slice_of(py::handle sequence, const py::object& positions, Py_ssize_t
 py::object stretch_of(py::handle sequence, const py::object& positions) {
   if (!py::int_(1).equal(py::object(positions.attr("step"))) ||
       std::cmp_less_equal(py::len(positions), longest()) ||
-      current_run().banned.contains(kStretches) || !CW_OPTIMISE("table_stretches")) {
+      current_run().banned.contains(kStretches)) {
     return {};
   }
   py::list ends(py::make_tuple(positions.attr("start")));
@@ -288,7 +287,7 @@ py::object subscript_by_position(py::handle table, py::handle index) {
   const bool is_slice = PySlice_Check(index.ptr());
   if (is_slice ? !is_plain_slice(index) : !PyLong_Check(index.ptr())) return {};
   const auto size = static_cast<Py_ssize_t>(py::len(table));
-  if (size <= longest() || !CW_OPTIMISE("indexed_by_pass")) return {};
+  if (size <= longest()) return {};
   if (is_slice) return slice_of(table, positions_in(table, index), size);
   const Py_ssize_t position = PyNumber_AsSsize_t(index.ptr(), nullptr);
   if (position < -size || position >= size) return py::object(py::list())[index];

@@ -2,7 +2,6 @@
 // length that could fit, and the driver runs a record that has another.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -61,7 +60,7 @@ Operand Lowerer::as_keywords(const Operand& mapping, std::vector<std::string> ex
   const std::vector<std::string> made_with = likely_keys(mapping);
   Operand keywords{.form = Form::kKeywords, .names = std::move(expected)};
   if (!made_with.empty()) keywords.names = made_with;
-  if (keywords.names.empty() || !CW_OPTIMISE("spread_keywords")) return mapping;
+  if (keywords.names.empty()) return mapping;
   const auto text = [](const std::string& name) { return Operand::constant(py::str(name)); };
   if (mapping.form != Form::kRecord) {
     const auto count = static_cast<uint32_t>(keywords.names.size());

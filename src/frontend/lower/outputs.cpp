@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "cpython/scalars.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
@@ -101,8 +100,7 @@ Operand Lowerer::call_output(const py::object& output, const py::object& method,
   const bool is_statement = call_site_ != nullptr && call_site_->parent->kind == Syntax::kExpr &&
                             call_site_->kind == Syntax::kCall;
   if (name != (is_text_buffer(output) ? "write" : "writerow") || !is_statement ||
-      arguments.positional.size() != 1 || !arguments.names.empty() ||
-      !CW_OPTIMISE("logged_output")) {
+      arguments.positional.size() != 1 || !arguments.names.empty()) {
     throw Unsupported{"this use of " + name};
   }
   Operand argument = arguments.positional.front();

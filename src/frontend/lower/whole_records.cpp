@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
-#include "base/optimisation.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialise.h"
@@ -126,8 +125,7 @@ class Speller {
         const std::optional<Record> record =
             need != Need::kNothing ? record_in(arguments[i]) : std::nullopt;
         if (!record || !acts_as_dict(step, *record, types_[arguments[0]]) ||
-            (step.op == Op::kBinary && i == 0 && may_be_asked_first(arguments[1])) ||
-            !CW_OPTIMISE("whole_records")) {
+            (step.op == Op::kBinary && i == 0 && may_be_asked_first(arguments[1]))) {
           continue;
         }
         if ((types_[record->reg].kinds & analysis::kNone) != 0)

@@ -266,27 +266,6 @@ void for_each_use_after(const Node& root, const Node& loop, std::string_view nam
   });
 }
 
-bool is_iterated_again(const Node& loop) {
-  const Node* iterable = loop.child("iter");
-  const Node* user = &loop;
-  if (iterable != nullptr && iterable->is_name(".0")) {
-    user = &loop.enclosing_scope();
-    iterable = user->child("iter");
-  }
-  if (iterable == nullptr || iterable->kind != Syntax::kName) return false;
-  const Node& function = iterable->enclosing_scope();
-  bool again = false;
-  for (const Node* outer = user->parent; outer != nullptr && outer != &function;
-       outer = outer->parent) {
-    again |= outer->is_loop();
-  }
-  walk(function, [&](const Node& node) {
-    again |= node.is_name(iterable->word("id")) && node.line > user->end_line;
-    return !again;
-  });
-  return again;
-}
-
 bool may_yield_after(const Node& loop) {
   if (&outermost_loop(loop) != &loop) return true;
   const Node& function = loop.enclosing_scope();

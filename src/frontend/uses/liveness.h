@@ -29,9 +29,6 @@ bool read_after(const Node& loop, std::string_view name);
 void for_each_use_after(const Node& root, const Node& loop, std::string_view name,
                         const std::function<void(const Node&)>& visit);
 
-// Whether the loop runs over a variable that may be used once it has ended. It is only a hint.
-bool is_iterated_again(const Node& loop);
-
 // Whether the generator that holds `loop` may yield again once the loop has ended.
 bool may_yield_after(const Node& loop);
 

@@ -11,7 +11,6 @@
 #include <span>
 #include <sstream>
 
-#include "base/optimisation.h"
 #include "io/combine.h"
 #include "io/future.h"
 #include "io/real/reactor_impl.h"
@@ -214,7 +213,7 @@ struct Stream::Impl : std::enable_shared_from_this<Impl> {
   void start_write(Bytes bytes) {
     writing = std::move(bytes);
     // TLS hands over one record at a time, and each would be sent and acknowledged by itself.
-    const bool corks = secure && writing->size() > kRecordBytes && CW_OPTIMISE("corked_records");
+    const bool corks = secure && writing->size() > kRecordBytes;
     if (corks) set_option(socket.native_handle(), IPPROTO_TCP, TCP_CORK, 1);
     on_top_layer([&](auto& layer) {
       asio::async_write(

@@ -19,8 +19,7 @@ constexpr size_t kRememberedCalls = 4096;
 
 bool LoadShedder::is_bound_to_queue(const Job& job) const {
   const auto known = has_been_quick_.find({job.code, job.inputs});
-  return is_overloaded() && known != has_been_quick_.end() && !known->second &&
-         CW_OPTIMISE("refusals_on_arrival");
+  return is_overloaded() && known != has_been_quick_.end() && !known->second;
 }
 
 bool LoadShedder::should_refuse(const Job& job, const Forecast& queue) {

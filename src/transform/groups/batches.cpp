@@ -6,7 +6,6 @@
 #include <map>
 
 #include "analysis/edit.h"
-#include "base/optimisation.h"
 #include "plan/classify/sharing.h"
 #include "program/operations.h"
 
@@ -46,7 +45,7 @@ class BatchFinder {
   std::optional<Batches> run() {
     for (const Instruction* test : in_order_) {
       if (test->op != Op::kIf || !read_test(*test) || !find_buffers(*test)) continue;
-      if (!find_scope() || !CW_OPTIMISE("numbered_batches")) continue;
+      if (!find_scope()) continue;
       add_variables();
       write();
       return batches_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "plan/classify/cell_writer.h"
 #include "plan/classify/keyed.h"
 #include "program/operations.h"
@@ -188,7 +187,6 @@ bool read_entries_at_keys(Loop& loop, const Fusion& fusion) {
     const auto uses = uses_of(loop, Inference(loop), fusion.dicts[0]);
     if (!uses) return false;
     if (loop.shared_entries.empty()) halved = place_in_pairs(loop, *uses);
-    if (halved && !CW_OPTIMISE("halved_keys")) halved.reset();
     if (halved) halve_keys(loop, *uses, *halved);
   }
   const auto reader = take_reader(loop, fusion, label, !fusion.has_tuple_keys, halved);
@@ -250,7 +248,7 @@ bool give_reader_copies(Loop& loop, const Fusion& fusion) {
   const Object& object = heap[*value.objects.begin()];
   const std::optional<Instruction> maker = maker_of(loop, object);
   if (!heap.mutable_reach(heap.contents(object)).empty() ||
-      !(maker || object.is(kinds_of(Kind::kList, Kind::kDict))) || !CW_OPTIMISE("copied_values")) {
+      !(maker || object.is(kinds_of(Kind::kList, Kind::kDict)))) {
     return false;
   }
   rewrite(loop.body(), loop.body().body, [&](const Instruction& step, Builder& out) {

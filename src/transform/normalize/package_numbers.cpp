@@ -4,7 +4,6 @@
 
 #include "analysis/edit.h"
 #include "analysis/infer/inference.h"
-#include "base/optimisation.h"
 #include "program/operations.h"
 #include "program/packages.h"
 
@@ -74,7 +73,7 @@ void compare_with_plain_numbers(Loop& loop) {
       }
     }
   });
-  if (sides.empty() || inference.has_refusals() || !CW_OPTIMISE("plain_limits")) return;
+  if (sides.empty() || inference.has_refusals()) return;
   rewrite(body, body.body, [&](Instruction& step, Builder& out) {
     const auto side = sides.find(&step);
     if (side == sides.end()) return false;

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "base/optimisation.h"
 #include "program/operations.h"
 #include "transform/normalize/normalize.h"
 
@@ -177,7 +176,7 @@ void write_walk(Instruction& old, const Walk& walk, Builder& out) {
 
 bool spell_out_walks(Loop& loop, const Inference& inference) {
   WalkFinder found(loop, inference);
-  if (found.walks.empty() || !CW_OPTIMISE("plain_walks")) return false;
+  if (found.walks.empty()) return false;
   std::set<const Instruction*> makers;
   std::set<const Instruction*> questions;
   for (const auto& [statement, walk] : found.walks) {

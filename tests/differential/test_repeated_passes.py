@@ -1,4 +1,4 @@
-"""Passes with the same bounds read a copy of the few records within them."""
+"""An iteration whose passes share a filter, with all its state held."""
 
 import harness
 import pytest
@@ -24,23 +24,21 @@ def job(txns):
 
 
 @pytest.mark.parametrize(
-    "test, extra, probe",
+    "test, extra",
     [
-        ("t.small >= 1", "pass", "the table was sifted"),
-        ("t.small > 0 and t.seq < 200", "pass", "the table was sifted"),
-        ("t.maybe == 1", "pass", "the table was sifted"),
-        ("t.small in (-1, 2)", "pass", "the table was sifted"),
-        ("t.small > 1000", "pass", None),
-        ("t.small >= 1", "if t.seq > 150: break", "the table was sifted"),
-        ("t.small >= 1", "shares[0] += t.wild > 1", "a sieve was given up"),
+        ("t.small >= 1", "pass"),
+        ("t.small > 0 and t.seq < 200", "pass"),
+        ("t.maybe == 1", "pass"),
+        ("t.small in (-1, 2)", "pass"),
+        ("t.small > 1000", "pass"),
+        ("t.small >= 1", "if t.seq > 150: break"),
+        ("t.small >= 1", "shares[0] += t.wild > 1"),
     ],
 )
 @pytest.mark.parametrize("native", [False, True])
-def test_gives_cpythons_answer(test, extra, probe, native):
+def test_gives_cpythons_answer(test, extra, native):
     source, table = JOB.format(test=test, extra=extra), tables.awkward()
-    before = harness.split("def job(txns): pass")
     with harness.job_module() as module:
         expected = harness.reference(module, source, table, "job", {})
         run = harness.split(source, table, threshold=0, native=native, piece_records=20)
         assert harness.answer_of(run) == expected
-    assert not probe or run.probes.get(probe, 0) > before.probes.get(probe, 0)
