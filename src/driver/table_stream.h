@@ -30,7 +30,7 @@ struct StreamContext {
   Explanation* explanation = nullptr;
   const StreamContext* home = nullptr;  // For a second table, that of the job's own.
 
-  mutable std::map<Bytes, Misfit> lessons;  // For Holding.
+  mutable Knowledge known;
   // What stand-ins refer to, for a part of a pass that has ended (hot/workspace.h).
   mutable std::vector<std::shared_ptr<const void>> retained;
 };

@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
+#include "base/sample_page.h"
 #include "cluster/members/seats.h"
 #include "ingest/offload.h"
 #include "jobs/arguments.h"
 #include "jobs/checkpoint/run_watch.h"
 #include "jobs/pages.h"
+#include "jobs/sample.h"
 #include "jobs/scheduling/brief_rounds.h"
 #include "jobs/small_runs.h"
 #include "storage/scanner.h"
@@ -277,6 +279,13 @@ Task<Page> Reader::read_page(PageRequest request) {
   exchange::PlacedSource source = space_->place(request.source, table.schema);
   const Schema joined = exchange::Space::schema_of(source, table.schema);
   check_columns(joined, request.columns);
+  if (is_sample(request)) {
+    const Round round{.table = table.id,
+                      .snapshot = point_.snapshot.epoch,
+                      .code = {.columns = std::move(request.columns)},
+                      .sample = sample_of(request.source.second)};
+    co_return Page{co_await read_sample(context_, round, table.schema, request.max_records)};
+  }
   if (request.keys.empty()) co_return Page{RecordBatch::with_columns(joined, request.columns)};
   const KeySet keys = request.scattered
                           ? request.keys

@@ -26,10 +26,6 @@ constexpr uint64_t kLeastSightings = 2;
 // With fewer in Holding::threshold records, pieces would list a key's addends for the driver.
 constexpr double kLeastAddends = 0.5;
 
-Bytes lesson_about(const Sink& sink) {
-  return "the keys of " + sink.name;
-}
-
 // Those that have been seen at work, which may be only half of them.
 double count_workers(const CallSighting& seen, const PassContext& context) {
   size_t workers =
@@ -89,14 +85,14 @@ std::optional<CallTable> as_totals(const Sink& sink, const CallTable& calls,
 void remember_keys(const Plan& plan, std::span<const LargeLog> logs, const Holding& holding) {
   for (const LargeLog& large : logs) {
     for (const CallSighting& seen : large.seen) {
-      (*holding.lessons)[lesson_about(plan.program.sinks[seen.sink])] = {{seen}};
+      holding.known->keys_of_sinks[plan.program.sinks[seen.sink].name] = seen;
     }
   }
 }
 
 CallSighting recall_keys(const Sink& sink, const Holding& holding) {
-  const auto lesson = holding.lessons->find(lesson_about(sink));
-  return lesson != holding.lessons->end() ? lesson->second.sightings.front() : CallSighting();
+  const auto seen = holding.known->keys_of_sinks.find(sink.name);
+  return seen != holding.known->keys_of_sinks.end() ? seen->second : CallSighting();
 }
 
 std::optional<HeavyHitters> find_heavy_hitters(const Plan& plan, std::span<const LargeLog> logs,
@@ -144,7 +140,7 @@ std::optional<Plan> total_heavy_hitters(const Plan& plan, const HeavyHitters& he
     if (!totals) return std::nullopt;
     context.totals[sum] = std::move(*totals);
   }
-  std::map<Bytes, Misfit>& lessons = *context.holding.lessons;
+  std::map<Bytes, Misfit>& lessons = context.holding.known->large_logs;
   if (const auto lesson = lessons.find(encode(plan.program)); lesson != lessons.end()) {
     Misfit& known = lessons[encode(parts.rest.program)] = lesson->second;
     for (CallSighting seen : lesson->second.sightings) {

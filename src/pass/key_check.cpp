@@ -7,6 +7,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "cpython/decimal_context.h"
+#include "pass/pilot.h"
 #include "pass/replay.h"
 #include "pass/shared_keys.h"
 #include "plan/route/local_keys.h"
@@ -15,7 +16,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr uint64_t kSampledRecords = 2048;
 // In a smaller table, for each entry of Holding::threshold, a round's fixed costs decide.
 constexpr uint64_t kLeastRecordsPerEntry = 64;
 // The check moves a row for each key, and reads the table once more.
@@ -56,17 +56,22 @@ class KeyCheck {
   KeyCheck(const LocalKeys& plans, Narrowing narrowing, PassContext& context)
       : plans_(plans), narrowing_(std::move(narrowing)), context_(context) {}
 
-  bool pays_in(const KeyInterval& sample) {
-    const Link link =
-        run(plans_.finder, job_, {narrowing_.keys.intersect(sample), narrowing_.bounds}, {});
-    if (link.end == LinkEnd::kStop || link.calls.empty()) return false;
-    const CallTable& pairs = link.calls[LocalKeys::kPairs];
+  bool pays() const {
+    const Program& finder = plans_.finder.program;
+    std::vector<py::object> variables(finder.variables.size());
+    Interpreter interpreter(finder, context_.definitions, variables);
+    const Rounds rounds(finder, plans_.finder.values, Caution::kNone, narrowing_, job_, interpreter,
+                        context_.definitions, context_.receipt);
+    const auto flight = Pilot(rounds, *context_.holding.known).fly_over_all();
+    // Nothing is known of a loop that only CPython can run.
+    if (!flight) return true;
+    const CallTable& pairs = flight->calls[LocalKeys::kPairs];
     if (pairs.size() == 0) return false;
     Collector keys({.fold = Fold::kFirst, .keys = 1}, 0, {}, plans_.finder.program.classes);
     keys.absorb({.ticks = pairs.ticks, .keys = {pairs.keys[0]}}, 0);
-    const uint64_t uses = link.calls[LocalKeys::kUses].operands[0].at(0).number();
+    const uint64_t uses = flight->calls[LocalKeys::kUses].operands[0].at(0).number();
     return keys.least_size() == pairs.size() && uses >= kLeastUsesPerKey * pairs.size() &&
-           uses * kScannedPerRegrouped >= link.records;
+           uses * kScannedPerRegrouped >= flight->records;
   }
 
   // What the checker finds; none if that is much. A job that plans a loop again, or repeats it,
@@ -75,11 +80,10 @@ class KeyCheck {
     const Bytes proof = encode(plans_.finder.program) + encode(plans_.finder.values) +
                         encode(narrowing_.keys) + encode(narrowing_.bounds) +
                         encode(current_decimal_context());
-    std::map<Bytes, Misfit>* const lessons = context_.holding.lessons;
-    if (lessons != nullptr && lessons->contains(proof))
-      return lessons->at(proof).sightings[0].first_keys;
+    auto& known = context_.holding.known->shared_keys;
+    if (known.contains(proof)) return known.at(proof);
     auto shared = check();
-    if (shared && lessons != nullptr) (*lessons)[proof] = {{CallSighting{.first_keys = *shared}}};
+    if (shared) known[proof] = *shared;
     return shared;
   }
 
@@ -120,10 +124,10 @@ class KeyCheck {
 };
 
 std::optional<InPlace> check_keys(const Plan& plan, LocalKeys& plans, const Narrowing& narrowing,
-                                  const KeyInterval& sample, PassContext& context) {
+                                  PassContext& context) {
   try {
     KeyCheck check(plans, narrowing, context);
-    if (!check.pays_in(sample) || !CW_OPTIMISE("local_keys")) return std::nullopt;
+    if (!check.pays() || !CW_OPTIMISE("local_keys")) return std::nullopt;
     const auto shared = check.find_shared();
     if (shared && shared->empty()) {
       CW_PROBE("state at local keys stayed in place");
@@ -164,16 +168,16 @@ std::optional<InPlace> plan_in_place(const Plan& plan, const KeySet& keys,
 
   const analysis::IndexSet read =
       analysis::IndexSet(columns) | analysis::IndexSet{job.schema().key[0]};
-  const Page sample = job.read_page({keys, {read.begin(), read.end()}, kSampledRecords});
-  const ColumnBatch records = sample.records.view(job.schema());
+  context.holding.known->sample.insist();
+  const auto sample =
+      context.holding.known->sample.parts(job, std::vector(read.begin(), read.end()));
   analysis::IndexSet likely;
   for (const ColumnIndex column : columns) {
-    if (seems_local(job.schema(), records, column)) likely.insert(column);
+    if (!sample.empty() && seems_local(job.schema(), sample.front(), column)) likely.insert(column);
   }
   std::optional<LocalKeys> plans = likely.empty() ? std::nullopt : plan_local_keys(plan, likely);
   if (!plans) return std::nullopt;
-  if (auto checked = check_keys(plan, *plans, narrowing, {{}, sample.resume}, context))
-    return checked;
+  if (auto checked = check_keys(plan, *plans, narrowing, context)) return checked;
   CW_PROBE("keys that seemed local were regrouped");
   if (context.has_regrouped) job.scratch()->drop_runs();
   return std::nullopt;

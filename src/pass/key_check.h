@@ -1,5 +1,5 @@
-// Finds out whether a plan's state is at local keys (plan/route/local_keys.h). The table's
-// first records say whether that is likely and would pay; a pass over all of them proves it.
+// Finds out whether a plan's state is at local keys (plan/route/local_keys.h). A sample of
+// the table says whether that is likely and would pay; a pass over all of them proves it.
 #pragma once
 
 #include "pass/outlets.h"

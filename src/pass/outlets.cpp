@@ -8,6 +8,7 @@
 #include "base/size_cap.h"
 #include "pass/asked_summaries.h"
 #include "pass/consumer.h"
+#include "pass/pilot.h"
 #include "plan/route/row_folds.h"
 #include "program/compare.h"
 #include "runtime/group_index.h"
@@ -49,6 +50,13 @@ bool has_sink(const Log& log, SinkIndex sink) {
 
 bool has_parts(const std::optional<Packing>& packing) {
   return packing && (packing->boxed || !packing->column);
+}
+
+Log joint_log(Log log, const Log& other) {
+  log.sinks.insert(log.sinks.end(), other.sinks.begin(), other.sinks.end());
+  log.variables.insert(log.variables.end(), other.variables.begin(), other.variables.end());
+  log.must_stay |= other.must_stay;
+  return log;
 }
 
 ScratchId id_of(TableLink& table) {
@@ -116,11 +124,59 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
     // A stage that follows an exchange is dear to run twice, and has no folds to spoil.
     if (outlet.is_forced || plan.stride != 0) find_route(outlet);
   }
-  const auto* const lessons = context.holding.lessons;
-  if (outlets_.empty() || lessons == nullptr || lessons->empty()) return;
-  if (const auto lesson = lessons->find(encode(plan.program)); lesson != lessons->end()) {
-    learn(Misfit(lesson->second));
+  if (outlets_.empty()) return;
+  const auto& known = context.holding.known->large_logs;
+  const auto lesson = known.empty() ? known.end() : known.find(encode(plan.program));
+  is_foreseen_ = lesson != known.end();
+  learn(is_foreseen_ ? lesson->second : Misfit());
+}
+
+void Outlets::foresee(const Rounds& rounds) {
+  const auto is_open = [](const SinkOptions& options) { return options.all_records > 0; };
+  if (std::exchange(is_foreseen_, true) || &source_ != context_.holding.job ||
+      context_.holding.hot_keys_around > 0 || !is_worth_a_pilot(source_) ||
+      std::ranges::none_of(rounds.arguments().inputs.sinks, is_open) || !CW_OPTIMISE("pilots")) {
+    return;
   }
+  Misfit misfit = Pilot(rounds, *context_.holding.known).foresee();
+  context_.holding.known->large_logs.try_emplace(encode(plan_.program));
+  if (misfit.sightings.empty()) return;
+  CW_PROBE("a pilot foresaw a large log");
+  throw std::move(misfit);
+}
+
+// Each would take a shuffle and a round of its own.
+void Outlets::join_siblings() {
+  const auto is_by_key = [](const Outlet& outlet) {
+    return outlet.is_forced && outlet.route && outlet.route->way == LogRoute::Way::kByKey &&
+           !outlet.route->groups && !outlet.log->has_entries && outlet.log->is_folded &&
+           outlet.route->cells == analysis::IndexSet(outlet.log->variables);
+  };
+  for (size_t first = 0; first < outlets_.size(); ++first) {
+    for (size_t next = first + 1; is_by_key(outlets_[first]) && next < outlets_.size(); ++next) {
+      const Outlet &one = outlets_[first], &other = outlets_[next];
+      if (!is_by_key(other) || one.route->format.grouping != other.route->format.grouping ||
+          one.route->is_at_leading_key != other.route->is_at_leading_key) {
+        continue;
+      }
+      Outlet joint{.log = &context_.joint_logs.emplace_back(joint_log(*one.log, *other.log)),
+                   .route = choose_joint_route(plan_, context_.joint_logs.back(), seen_),
+                   .is_forced = true,
+                   .is_limited = false,
+                   .is_joint = true};
+      if (!is_by_key(joint) || !CW_OPTIMISE("joint_logs")) continue;
+      if (!one.is_joint) siblings_.push_back(one);
+      siblings_.push_back(other);
+      outlets_[first] = std::move(joint);
+      outlets_.erase(outlets_.begin() + static_cast<ptrdiff_t>(next--));
+    }
+  }
+}
+
+void Outlets::part_siblings() {
+  std::erase_if(outlets_, [](const Outlet& outlet) { return outlet.is_joint; });
+  std::ranges::move(std::exchange(siblings_, {}), std::back_inserter(outlets_));
+  std::ranges::sort(outlets_, {}, &Outlet::log);
 }
 
 void Outlets::find_route(Outlet& outlet) {
@@ -241,11 +297,13 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records) const {
 
 std::vector<LargeLog> Outlets::large_logs() const {
   std::vector<LargeLog> logs;
-  for (const Outlet& outlet : outlets_) {
-    if (!outlet.route || !outlet.is_forced) continue;
-    LargeLog& large = logs.emplace_back(&plan_, outlet.log, &*outlet.route);
-    for (const CallSighting& seen : seen_.sightings) {
-      if (has_sink(*outlet.log, seen.sink) && seen.records > 0) large.seen.push_back(seen);
+  for (const auto* outlets : {&outlets_, &siblings_}) {
+    for (const Outlet& outlet : *outlets) {
+      if (!outlet.route || !outlet.is_forced || outlet.is_joint) continue;
+      LargeLog& large = logs.emplace_back(&plan_, outlet.log, &*outlet.route);
+      for (const CallSighting& seen : seen_.sightings) {
+        if (has_sink(*outlet.log, seen.sink) && seen.records > 0) large.seen.push_back(seen);
+      }
     }
   }
   return logs;
@@ -259,6 +317,7 @@ void Outlets::adapt(const Misfit& misfit) {
   }
   if (++adaptations_ > kMaxAdaptations) throw CannotRegroup{"its values keep changing their types"};
   learn(misfit);
+  context_.holding.known->large_logs[encode(plan_.program)] = seen_;
   context_.holding.job->scratch()->drop_runs();
 }
 
@@ -266,14 +325,14 @@ void Outlets::learn(const Misfit& misfit) {
   for (const CallSighting& sighting : misfit.sightings) {
     seen_.add(sighting);
   }
-  if (context_.holding.lessons != nullptr)
-    (*context_.holding.lessons)[encode(plan_.program)] = seen_;
+  part_siblings();
   for (Outlet& outlet : outlets_) {
     const auto is_own = [&](const CallSighting& seen) { return has_sink(*outlet.log, seen.sink); };
     if (std::ranges::none_of(misfit.sightings, is_own)) continue;
     outlet.is_forced = true;
     find_route(outlet);
   }
+  join_siblings();
 }
 
 bool Outlets::keep_leaders(Link& link) {

@@ -1,8 +1,11 @@
 // Decides which of a plan's logs leave the pieces as rows, and gathers those into scratch tables.
 //
-// A log goes to the driver until it proves too large. Its columns are guessed, and widened when a
-// call does not fit. Either way the pieces report a Misfit, and the rounds are run again.
+// A log goes to the driver unless a pilot foresees that it is too large, or it proves so. Its
+// columns are guessed, and widened when a call does not fit. Either way the pieces report a Misfit,
+// and the rounds are run again. Large logs with like keys share one table, and so one stage.
 #pragma once
+
+#include <list>
 
 #include "pass/rounds.h"
 #include "plan/route/routes.h"
@@ -28,6 +31,7 @@ struct PassContext {
   std::optional<Carrying> carrying;
   // Calls that are to follow all the rows of the first stage (heavy_hitters.h).
   std::map<SinkIndex, CallTable> totals;
+  std::list<Log> joint_logs;  // That its stages refer to.
 };
 
 // A log as a scratch table.
@@ -58,6 +62,8 @@ class Outlets {
   bool may_carry_otherwise() const;  // If the pass asks for another Carrying.
   // The rounds will read about this many `records`, or else that is zero.
   void configure(RoundArguments& arguments, uint64_t records) const;
+  // Throws the Misfit that the rounds would meet, if a pilot is sure of it.
+  void foresee(const Rounds& rounds);
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
   std::vector<LargeLog> large_logs() const;
@@ -76,10 +82,13 @@ class Outlets {
     bool is_forced = false;  // Or else it leaves only if some piece has many calls.
     bool is_limited = true;
     bool is_streamed = false;  // The rounds leave its calls out.
-    Leaders leaders;           // None once it has a route.
+    bool is_joint = false;
+    Leaders leaders;  // None once it has a route.
   };
 
   void find_route(Outlet& outlet);
+  void join_siblings();
+  void part_siblings();
   bool can_stream(const LogRoute& route) const;
   void consider_relay(const LogRoute& route) const;
   void ask_for_relay(Carrying carrying) const;
@@ -98,8 +107,10 @@ class Outlets {
   const bool has_whole_keys_;
   PassContext& context_;
   std::vector<Outlet> outlets_;
+  std::vector<Outlet> siblings_;  // Those for which an outlet that `is_joint` stands.
   Misfit seen_;
   int adaptations_ = 0;
+  bool is_foreseen_ = false;
 };
 
 // Runs a program with no carry and one output over a table. Throws as Rounds does.

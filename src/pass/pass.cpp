@@ -72,7 +72,7 @@ class Pass {
   // for that has failed.
   std::optional<PassOutcome> run_or_plan_again(const Strategy& strategy, const KeySet& keys) {
     Holding& holding = context_.holding;
-    if (holding.lessons == nullptr || holding.stream == nullptr) return std::nullopt;
+    if (holding.known == nullptr || holding.stream == nullptr) return std::nullopt;
     std::optional<HeavyHitters> heavy;
     std::optional<Plan> other;
     const auto goes_on = [&, review = holding.review](std::span<const LargeLog> logs) {

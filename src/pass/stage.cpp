@@ -159,6 +159,7 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outl
     try {
       const bool is_on_trial = is_relayed && context_.carrying != Carrying::kAll;
       if (is_on_trial && !needs_relay(rounds)) throw PassFailed{PassFailed::Remedy::kCarry};
+      if (reads_rest && !is_relayed) outlets.foresee(rounds);
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && plan_.program.closing)
         throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
@@ -272,9 +273,9 @@ std::unique_ptr<Consumer> PassStage::consumer_of(const GatheredLog& gathered) {
 
 PassStage& PassStage::run_next(Plan plan, const GatheredLog& gathered) {
   const std::shared_ptr<const Plan> fallback = plan.fallback;
-  std::map<Bytes, Misfit>* const lessons = fallback ? context_.holding.lessons : nullptr;
-  const Bytes program = lessons != nullptr ? encode(plan.program) + "falls back" : Bytes();
-  if (lessons != nullptr && lessons->contains(program)) return run_next(*fallback, gathered);
+  Knowledge& known = *context_.holding.known;
+  const Bytes program = fallback ? encode(plan.program) : Bytes();
+  if (fallback && known.outgrown_folds.contains(program)) return run_next(*fallback, gathered);
   std::vector<py::object> variables = variables_;
   if (const auto& groups = gathered.route.groups) {
     const VariableIndex dict = gathered.log->variables[0];
@@ -296,7 +297,7 @@ PassStage& PassStage::run_next(Plan plan, const GatheredLog& gathered) {
   } catch (const Misfit&) {
     CW_PROBE("folds out of order had too many groups");
     next_.pop_back();
-    if (lessons != nullptr) lessons->try_emplace(program);
+    known.outgrown_folds.insert(program);
     return run_next(*fallback, gathered);
   }
 }

@@ -29,17 +29,17 @@ std::vector<double> weights_of_groups(const CallTable& sum) {
 
 }  // namespace
 
-std::vector<Value> sample_keys(const CallTable& sum) {
+std::vector<Value> sample_keys(const CallTable& sum, size_t count) {
   if (sum.keys.empty() || sum.size() == 0) return {};
   std::vector<double> ends = weights_of_groups(sum);
   std::partial_sum(ends.begin(), ends.end(), ends.begin());
   if (!std::isnormal(ends.back())) return {};
   // Stretches differ in this offset, so that a key with under one step of the weight has its
   // chance.
-  const double offset = double(sum.ticks.back() % kSampledKeys + 1) / (kSampledKeys + 1);
+  const double offset = double(sum.ticks.back() % count + 1) / double(count + 1);
   std::vector<Value> keys;
-  for (size_t i = 0; i < kSampledKeys; ++i) {
-    const double point = (double(i) + offset) / kSampledKeys * ends.back();
+  for (size_t i = 0; i < count; ++i) {
+    const double point = (double(i) + offset) / double(count) * ends.back();
     keys.push_back(sum.keys[0].at(std::ranges::lower_bound(ends, point) - ends.begin()));
   }
   return keys;

@@ -14,6 +14,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "worker/heap.h"
 #include "worker/page_file.h"

@@ -4,6 +4,7 @@
 #include <gnu/libc-version.h>
 
 #include "base/probe.h"
+#include "base/sample_page.h"
 #include "codegen/compile.h"
 #include "exchange/space.h"
 #include "io/real/real_env.h"
@@ -93,6 +94,7 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
   while (true) {
     auto message = co_await decode_aside<FromDriver>(co_await driver.receive());
     ToDriver reply;
+    bool is_step = true;
     if (auto* round = std::get_if<RoundRequest>(&message)) {
       const Thrift last = round->source.table ? Thrift::kPages : Thrift::kHoldsAll;
       reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
@@ -103,6 +105,7 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
         throw Error(failure->code, "{}", failure->message);
       }
     } else if (auto* page = std::get_if<PageRequest>(&message)) {
+      is_step = !is_sample(*page);
       reply = reply_of(co_await attempt(link.read_page(std::move(*page))));
     } else if (auto* rows = std::get_if<RunRows>(&message)) {
       reply = reply_of(co_await attempt(link.write(std::move(*rows))));
@@ -128,7 +131,7 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
       std::get<JobOutcome>(message).path = path;
       co_return std::get<JobOutcome>(std::move(message));
     }
-    path.add_after(path_to(reply));
+    if (is_step) path.add_after(path_to(reply));
     co_await driver.send(co_await encode_aside(std::exchange(reply, {})));
   }
 }

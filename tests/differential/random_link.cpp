@@ -1,10 +1,13 @@
 #include "random_link.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/brief_programs.h"
 #include "base/codec.h"
 #include "base/probe.h"
+#include "base/sample_page.h"
 #include "runtime/link.h"
 #include "runtime/partial.h"
 
@@ -144,9 +147,18 @@ const CompiledProgram& RandomLink::compiled(const Bytes& program) {
 }
 
 Page RandomLink::read_page(const PageRequest& request) {
+  if (is_sample(request)) {
+    // So that the same cuts are drawn with a pilot and without one.
+    const absl::Cleanup restore = [&, saved = table_.random] { table_.random = saved; };
+    return first_records(request, table_.size() / 2);
+  }
   CW_PROBE("a page was read");
+  return first_records(request, 1 + table_.random() % 700);
+}
+
+Page RandomLink::first_records(const PageRequest& request, size_t most) {
   const MemoryScratch::Opened opened = scratch_.open(request.source);
-  const size_t most = std::min(request.max_records, 1 + table_.random() % 700);
+  most = std::min(most, request.max_records);
   Page page{RecordBatch::with_columns(opened.schema, request.columns)};
   const auto cursor = opened.source().scan(request.keys, request.columns);
   while (const ColumnBatch* batch = page.resume ? nullptr : cursor->next()) {

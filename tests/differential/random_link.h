@@ -36,6 +36,7 @@ class RandomLink : public TableLink {
   static inline std::map<Bytes, CompiledProgram> machine_code_;
 
   bool one_in(size_t odds) { return table_.random() % odds == 0; }
+  Page first_records(const PageRequest& request, size_t most);
   RoundRequest with_seeds_divided(RoundRequest request);
   std::set<Key> choose_cuts(const RoundRequest& request, const MemoryScratch::Opened& opened);
   void merge_at_random(const PieceCode& code, const RoundRequest& request,

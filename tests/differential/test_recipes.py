@@ -87,7 +87,7 @@ def test_the_loop_raises_for_a_key_that_is_never_read(key, result):
 def test_a_pass_gets_only_the_entries_that_it_looks_up():
     body = """
         by_id = {t.seq: t.tag for t in txns}
-        return [by_id.get(t.seq - 3) for t in txns if t.seq % 50 == 1]
+        return Counter(by_id.get(t.seq - 3) for t in txns if t.seq % 50 == 1)
     """
     assert ways_of(body) == {"scanned", "excerpted"}
 

@@ -29,7 +29,9 @@ for t in txns:
 def notes_of(body):
     source = JOB.format(indent(body))
     harness.check(source, tables.awkward(), cuts=[3, 40], thresholds=(0, 8))
-    return str(harness.split(source, tables.awkward(), threshold=8, scale=10**6).collections)
+    # After a pilot, `counts` need not be held for its most common keys.
+    options = dict(threshold=8, scale=10**6, without=["pilots"])
+    return str(harness.split(source, tables.awkward(), **options).collections)
 
 
 @pytest.mark.parametrize(

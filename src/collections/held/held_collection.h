@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "cpython/convert.h"
+#include "pass/knowledge.h"
 #include "pass/scratch_link.h"
 #include "plan/plan.h"
 #include "runtime/outputs.h"
@@ -96,8 +97,7 @@ struct Holding {
   };
   std::vector<Group> groups;
 
-  // What the job's earlier passes have found too large, by their programs.
-  std::map<Bytes, Misfit>* lessons = nullptr;
+  Knowledge* known = nullptr;  // Set if `job` is.
   // Asked before the first stage writes rows. If it says no, the pass is withdrawn.
   using Review = std::function<bool(std::span<const LargeLog>)>;
   Review review;

@@ -268,7 +268,7 @@ bool HeldLoop::fill(std::span<const VariableIndex> variables, const std::string&
 Holding HeldLoop::holding() const {
   Holding holding{.job = &context_.table,
                   .takes_open_items = true,
-                  .lessons = &context_.lessons,
+                  .known = &context_.known,
                   .stream = &context_};
   for (const Origin& origin : origins_) {
     if (origin.variable) holding.variables[*origin.variable] = origin.remote->whole();

@@ -258,7 +258,8 @@ std::vector<py::object> HeldRemote::fetch_head(std::span<const py::object> index
 std::optional<std::vector<py::object>> HeldRemote::fetch(std::span<const py::object> keys) {
   if (is_list() && !first_rank_) {
     const auto last = std::ranges::max(keys, {}, [](auto& key) { return py::cast<uint64_t>(key); });
-    if (last.cast<uint64_t>() < kHeadRows) return fetch_head(keys, last.cast<uint64_t>() + 1);
+    if (last.cast<uint64_t>() < kHeadRows + 2 * keys.size())
+      return fetch_head(keys, last.cast<uint64_t>() + 1);
   }
   const auto rows = row_keys(keys);
   if (!rows) return std::nullopt;

@@ -249,7 +249,7 @@ std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, con
   if (!pass_.plan.sides.empty() && !loop.source) plan.conditions.clear();
   holding.job = &own_->job;
   holding.takes_open_items = true;
-  holding.lessons = &own_->stream.lessons;
+  holding.known = &own_->stream.known;
   holding.stream = &own_->stream;
   holding.hot_keys_around = pass_.context.holding.hot_keys_around + 1;
   const size_t size = state.size();

@@ -13,8 +13,6 @@ namespace {
 
 // The name under which such loops are banned, like a model.
 constexpr const char* kAnyOrder = "<any order>";
-// Ordering this many members, for each of Holding::threshold, takes as long as starting again.
-constexpr uint64_t kMembersWorthARestart = 32;
 
 [[noreturn]] void give_up() {
   CW_PROBE("driver.order_was_needed");
@@ -93,8 +91,7 @@ bool is_worth_a_restart(HeldRemote& set, const LiveLoop& loop, const Commuting& 
     return spot != loop.spots.end() &&
            (spot->second.seems_ranked_or_selected() || spot->second.seems_only_looked_up());
   };
-  return !set.order_fits_in_driver() || (*set.size() > kMembersWorthARestart * Holding::threshold &&
-                                         std::ranges::all_of(commuting.unordered, seems_unseen));
+  return !set.order_fits_in_driver() || std::ranges::all_of(commuting.unordered, seems_unseen);
 }
 
 }  // namespace

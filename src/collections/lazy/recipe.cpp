@@ -70,7 +70,7 @@ std::optional<Recipe::Outcome> Recipe::run(const LoweredLoop& form, const KeySet
                                            Holding::Review review) {
   return run_with(form, keys,
                   {.job = &context_.table,
-                   .lessons = &context_.lessons,
+                   .known = &context_.known,
                    .review = std::move(review),
                    .stream = &context_});
 }

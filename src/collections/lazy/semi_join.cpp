@@ -64,8 +64,10 @@ py::object find_keys(const StreamContext& context, LiveLoop& loop, const KeySet&
     variables.push_back(to_python(facts.value, loop.definitions));
   }
   const Scoped limit(Holding::threshold, search.most_keys);
-  Holding holding{
-      .job = &context.table, .review = [](auto /*logs*/) { return false; }, .must_finish = true};
+  Holding holding{.job = &context.table,
+                  .known = &context.known,
+                  .review = [](auto /*logs*/) { return false; },
+                  .must_finish = true};
   PassReceipt updated = context.receipts[receipt];
   try {
     run_pass(*plan, {}, keys, context.table, loop.definitions, variables, holding, updated);

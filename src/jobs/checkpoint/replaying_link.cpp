@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "base/sample_page.h"
 #include "ingest/offload.h"
 
 namespace chunkwise::jobs {
@@ -132,7 +133,9 @@ Task<RoundResult> ReplayingLink::run_round(RoundRequest request) {
 
 Task<Page> ReplayingLink::read_page(PageRequest request) {
   reader_.note_columns(request.source, request.columns, request.bounds);
-  const bool is_stored = !request.source.table && request.source.sides.empty();
+  // Another node would give another sample, so it is always recorded.
+  const bool is_stored =
+      !request.source.table && request.source.sides.empty() && !is_sample(request);
   if (is_stored && rereads_pages()) {
     if (!is_active_) co_await activated_.future();
     co_return co_await pages_.read_page(std::move(request));

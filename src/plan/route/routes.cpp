@@ -58,6 +58,16 @@ class Router {
     return carries_all ? alone : in_order;
   }
 
+  std::optional<Choice> choose_jointly() const {
+    LogRoute wish = keyed_by(log_.variables[0], log_.variables);
+    const auto is_cell = [&](VariableIndex variable) { return may_be_cell(variable, wish); };
+    if (!layouts_.is_possible() || !std::ranges::all_of(log_.variables, is_cell))
+      return std::nullopt;
+    wish.cells = IndexSet(log_.variables);
+    std::optional<Choice> choice = attempt(layouts_.by_key(wish, std::nullopt));
+    return choice && choice->is_parallel() ? choice : std::nullopt;
+  }
+
  private:
   std::optional<Choice> for_folds() const {
     for (const size_t depth : {2, 1}) {
@@ -192,17 +202,21 @@ class Router {
     return std::nullopt;
   }
 
-  LogRoute keyed_by(VariableIndex variable) const {
+  // A sink that does not use `variable` takes its key from one of the `others`.
+  LogRoute keyed_by(VariableIndex variable, std::span<const VariableIndex> others) const {
     LogRoute route{LogRoute::Way::kByKey};
     for (const SinkIndex sink : log_.sinks) {
       Access access = access_of(handler_of(sink), variable);
-      for (size_t i = 0; access.keys.empty() && loop_.reader && i < loop_.reader->dicts.size();
-           ++i) {
-        access = access_of(handler_of(sink), loop_.reader->dicts[i]);
+      for (size_t i = 0; access.keys.empty() && i < others.size(); ++i) {
+        access = access_of(handler_of(sink), others[i]);
       }
       route.keys.push_back(access.keys.empty() ? std::nullopt : std::optional(access.keys[0]));
     }
     return route;
+  }
+
+  LogRoute keyed_by(VariableIndex variable) const {
+    return keyed_by(variable, loop_.reader ? loop_.reader->dicts : std::vector<VariableIndex>());
   }
 
   bool may_be_cell(VariableIndex variable, const LogRoute& route) const {
@@ -297,8 +311,10 @@ IndexSet add_logs(Split& split, Basis basis, Plan& plan) {
 
 }  // namespace analysis
 
-std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Misfit& seen) {
-  auto choice = analysis::Router(*plan.basis, log, seen).choose();
+namespace {
+
+std::optional<LogRoute> route_of(std::optional<analysis::Choice> choice, const Plan& plan,
+                                 const Log& log) {
   if (!choice) return std::nullopt;
   LogRoute& route = choice->route;
   if (route.way != LogRoute::Way::kByKey) return std::move(route);
@@ -308,6 +324,16 @@ std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Mis
   if (!choice->stage->sides.empty()) route.beside = choice->stage->sides[0].variable;
   analysis::take_order_of_side(route, *plan.basis);
   return std::move(route);
+}
+
+}  // namespace
+
+std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Misfit& seen) {
+  return route_of(analysis::Router(*plan.basis, log, seen).choose(), plan, log);
+}
+
+std::optional<LogRoute> choose_joint_route(const Plan& plan, const Log& log, const Misfit& seen) {
+  return route_of(analysis::Router(*plan.basis, log, seen).choose_jointly(), plan, log);
 }
 
 bool logs_containers_to_driver(const Plan& plan) {

@@ -56,6 +56,10 @@ struct LogRoute {
 // None if the log cannot stay in the cluster. `seen` has all that its calls were seen to hold.
 std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Misfit& seen);
 
+// For a log that is made of several folded ones: a route on which all its variables are kept for
+// the same key, if there is one.
+std::optional<LogRoute> choose_joint_route(const Plan& plan, const Log& log, const Misfit& seen);
+
 // Whether the driver would be sent a list, set or dict for each call of some sink.
 bool logs_containers_to_driver(const Plan& plan);
 

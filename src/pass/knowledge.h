@@ -1,0 +1,43 @@
+// What one run of a job has learnt about a table, by which its later passes are planned. For the
+// driver's thread only.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "base/round.h"
+#include "runtime/outputs.h"
+
+namespace chunkwise {
+
+// Some records that the driver's own node has. Reading them waits for no worker and no other node.
+class Sample {
+ public:
+  static constexpr size_t kParts = 4;
+
+  // Either kParts, of about one size and with at least these columns, or none. Each is mostly a
+  // stretch of neighbouring records. They are valid until the next call.
+  std::span<const ColumnBatch> parts(TableLink& table, std::span<const ColumnIndex> columns);
+  // If the node has none, the table's first records are to be read instead, which is a step.
+  void insist();
+
+ private:
+  bool insists_ = false;
+  std::set<ColumnIndex> columns_;
+  std::array<RecordBatch, kParts> records_;
+  std::vector<ColumnBatch> parts_;
+};
+
+struct Knowledge {
+  // These are guesses. A wrong one costs only time.
+  Sample sample;
+  std::map<Bytes, Misfit> large_logs;                 // By program.
+  std::set<Bytes> outgrown_folds;                     // The programs that needed their fallbacks.
+  std::map<std::string, CallSighting> keys_of_sinks;  // By their names.
+
+  // A pass has proved that no other keys are shared (key_check.h). By all that it depended on.
+  std::map<Bytes, std::vector<Value>> shared_keys;
+};
+
+}  // namespace chunkwise

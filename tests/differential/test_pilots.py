@@ -1,0 +1,108 @@
+"""A pilot foresees large logs, so that no round is given up, and sibling logs share a stage."""
+
+import random
+import textwrap
+
+import harness
+import pytest
+from tables import Table
+
+THRESHOLD = 200
+
+
+def purchases():
+    r = random.Random(1)
+    rows = [
+        dict(k=i // 8, ts=i, x=r.uniform(1, 90), day=r.randrange(60))
+        | dict(shop=int(r.paretovariate(0.2)) % 50_000, payee=r.randrange(3000))
+        for i in range(12_000)
+    ]
+    columns = dict(k="int", ts="int", x="float", day="int", shop="int", payee="int")
+    return Table(columns, ("k", "ts"), rows)
+
+
+TABLE = purchases()
+
+
+def probes_of(body, **options):
+    """Checks the answer too."""
+    source = "from collections import Counter, defaultdict\ndef job(txns):\n"
+    source += textwrap.indent(textwrap.dedent(body), "    ")
+    before = harness.split("def job(txns): pass").probes
+    with harness.job_module() as module:
+        expected = harness.reference(module, source, TABLE, "job", {})
+        run = harness.split(source, TABLE, threshold=THRESHOLD, piece_records=1500, **options)
+        assert harness.answer_of(run) == expected
+    return {name: count - before.get(name, 0) for name, count in run.probes.items()}
+
+
+def rounds_saved_by(name, body):
+    without = probes_of(body, without=[name])
+    return without["a round was run"] - probes_of(body)["a round was run"]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "Counter(t.shop for t in txns)",
+        "Counter(t.payee for t in txns if t.x > 60)",
+        "{(t.k, t.shop) for t in txns if t.day < 9}",
+        "[t.x for t in txns if t.day < 9]",
+    ],
+)
+def test_no_round_is_given_up_for_large_state(value):
+    assert rounds_saved_by("pilots", f"found = {value}\nreturn list(found)[:5]") >= 1
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "Counter(t.day for t in txns)",
+        "Counter(t.shop % 150 for t in txns)",
+        "Counter((t.day, t.k % 2) for t in txns if t.x > 80)",
+        "[t.x for t in txns if t.day == 9 and t.x > 50]",
+    ],
+)
+def test_small_state_is_not_taken_for_large(value):
+    probes = probes_of(f"return {value}")
+    assert probes["optimisation.pilots"] == 1 and not probes.get("a pilot foresaw a large log")
+
+
+def test_state_that_the_sample_lacks_is_found_by_the_round():
+    probes = probes_of("return sorted({t.ts for t in txns if t.ts > 7000})[:5]")
+    assert not probes.get("a pilot foresaw a large log") and probes["a log did not fit"]
+
+
+@pytest.mark.parametrize("step", ["1 // (t.ts - 2000)", "print(t.ts) if t.ts == 5 else 0"])
+def test_the_job_sees_no_trace_of_a_pilot(step):
+    body = f"""
+        seen = set()
+        for t in txns:
+            if t.ts == 1000:
+                break
+            {step}
+            seen.add(t.payee)
+        return sorted(seen)"""
+    assert probes_of(body)["optimisation.pilots"]
+
+
+SIBLINGS = """
+    a, b, c = Counter(), defaultdict(float), defaultdict(set)
+    for t in txns:
+        if t.day < 40:
+            a[t.payee] += 1
+        if t.day > 20:
+            b[%s] += t.x
+            c[t.payee].add(t.day)
+    return a, b, {payee: sorted(days) for payee, days in c.items()}"""
+
+
+@pytest.mark.parametrize("key, saved", [("t.payee", 2), ("t.shop", 2), ("str(t.payee)", 1)])
+def test_large_dicts_with_like_keys_share_a_stage(key, saved):
+    assert rounds_saved_by("joint_logs", SIBLINGS % key) == saved
+
+
+@pytest.mark.parametrize("odd", ["None", "float(t.payee)", "True", "[]"])
+def test_siblings_part_when_a_late_key_has_another_type(odd):
+    probes = probes_of(SIBLINGS % f"{odd} if t.ts > 11_000 else t.payee")
+    assert probes["a log did not fit"]
