@@ -15,22 +15,30 @@ constexpr double kMostSecondsOnFew = 0.1;
 
 constexpr size_t kRememberedJobs = 256;
 
-// The chunk for these keys, of that size and with those holders.
-using MakeChunk = std::function<Chunk(ChunkSize, const KeyInterval&, catalog::Holders)>;
+// So many ranges even out, and predicting each one's cost would hold the event loop.
+constexpr size_t kRangesTakenAsEqual = 1000;
+
+// The chunk for these keys, of that size and with those holders. Its cost is predicted if not
+// given.
+using MakeChunk =
+    std::function<Chunk(ChunkSize, const KeyInterval&, catalog::Holders, std::optional<double>)>;
 
 // One chunk for `keys`, held by the nodes that hold all of it, and under it one for each range.
 void add_uncut(std::vector<Chunk>& chunks, const std::vector<const Range*>& ranges,
                const KeyInterval& keys, const MakeChunk& make) {
+  std::optional<double> cost;
   if (ranges.size() > 1) {
     catalog::Holders common = holders_of(*ranges.front());
     for (const Range* range : ranges) {
       std::erase_if(common, [&](auto node) { return range->holder(NodeId{node}) == nullptr; });
     }
-    chunks.push_back(make(ChunkSize::kSpan, keys, std::move(common)));
+    chunks.push_back(make(ChunkSize::kSpan, keys, std::move(common), {}));
+    if (ranges.size() >= kRangesTakenAsEqual)
+      cost = chunks.back().cost / static_cast<double>(ranges.size());
   }
   for (const Range* range : ranges) {
     const KeyInterval part = range->keys.intersect(keys);
-    chunks.push_back(make(ChunkSize::kRange, part, holders_of(*range)));
+    chunks.push_back(make(ChunkSize::kRange, part, holders_of(*range), cost));
   }
 }
 
@@ -219,8 +227,8 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
         round.relay && !keys.empty() &&
         order.share.seeds.upper_bound(keys.intervals().front().begin) == order.share.seeds.end();
     catalog::Holder last = 0;
-    const MakeChunk make = [&](ChunkSize size, const KeyInterval& stretch,
-                               catalog::Holders holders) {
+    const MakeChunk make = [&](ChunkSize size, const KeyInterval& stretch, catalog::Holders holders,
+                               std::optional<double> cost) {
       if (round.page_records > 0) return Chunk{size, stretch, 0, std::move(holders)};
       // The node that ran these keys before has them in its caches, and may have kept its addends.
       if (!is_lone_lane) last = last_to_run(round.job, stretch.begin).value;
@@ -229,9 +237,9 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
         last = std::ranges::min(able, {}, [&](auto node) { return load.backlog(NodeId{node}); });
       }
       if (std::ranges::count(able, last) > 0) holders = {last};
-      const double cost =
-          predict_cost(catalog_of(round.table)->last_built(), keys.intersect(stretch));
-      return Chunk{size, stretch, cost, std::move(holders)};
+      if (!cost)
+        cost = predict_cost(catalog_of(round.table)->last_built(), keys.intersect(stretch));
+      return Chunk{size, stretch, *cost, std::move(holders)};
     };
     cover =
         plan_cover(catalog_between_seeds(context_.view.layout(), order, runs, make), keys, policy);
