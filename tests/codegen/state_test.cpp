@@ -65,6 +65,62 @@ TEST(NativeState, AFilterSkipsOnlyIdleRows) {
     return n, picked)");
 }
 
+TEST(NativeState, IteratorsThatOnlyALoopGetsAreNotMade) {
+  const std::vector<std::string> walks = {
+      "zip(xs, q, d, t.s)",
+      "enumerate(zip(d.items(), reversed(xs)), t.k)",
+      "zip(range(t.k, 0, -2), enumerate(d.values(), start=-1), (1, t.s))",
+      "itertools.pairwise(zip(reversed(range(2, t.k)), reversed(q)))",
+      "itertools.pairwise(itertools.pairwise(d.keys()))",
+      "zip(reversed(t.s), {t.k}, iter(xs))",
+      "zip(it, it, xs)",
+      "enumerate(xs if t.m else d)",
+      "zip(xs, None if t.m else q)",
+      "zip(xs, t.k if t.m else q)"};
+  for (const std::string& walk : walks) {
+    check(R"(
+    seen, xs, q, d = [], [], deque(maxlen=4), {}
+    for t in txns:
+        xs = xs[-5:] + [t.x] if t.k else []
+        q.append(t.m)
+        d[t.k] = t.s
+        d.pop(t.m, None)
+        it = iter(range(t.k))
+        try:
+            for item in )" +
+              walk + R"(:
+                seen.append(item)
+                if t.k == 3 and xs:
+                    xs.pop()
+                elif t.k == 4 and len(xs) < 8:
+                    xs.append(0.5)
+                elif t.k == 5:
+                    break
+        except TypeError:
+            seen.append(None)
+        seen.append(next(it, None))
+    return seen)",
+          200);
+  }
+}
+
+TEST(NativeState, AnIteratorNotesItsSourceWhenItIsMade) {
+  const TestTable table = make_table(40);
+  for (const std::string source : {"[1, 2, t.k]", "deque([1, 2, t.k])"}) {
+    for (const std::string maker : {"reversed", "enumerate"}) {
+      const std::string body = "\n    n = []\n    for t in txns:\n        xs = " + source +
+                               "\n        walk = " + maker + R"((xs)
+        if t.m:
+            xs.append(7)
+        for item in walk:
+            n.append(item)
+    return n)";
+      SCOPED_TRACE(body);
+      EXPECT_EQ(EnginePair({body, table.schema}, table, host_cpu_level()).compare_rows(), 0);
+    }
+  }
+}
+
 TEST(NativeState, Windows) {
   check(R"(
     recent, last3, peak = defaultdict(deque), deque(maxlen=3), 0

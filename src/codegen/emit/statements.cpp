@@ -6,7 +6,6 @@
 #include "codegen/emit/entry_runs.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/unsupported.h"
-#include "machine/iterate.h"
 #include "program/op_traits.h"
 #include "program/operations.h"
 
@@ -122,11 +121,17 @@ class FunctionEmitter {
     Refs arguments;
     for (const Register argument : instruction.arguments)
       arguments.push_back(read(argument));
+    for (const Register argument : instruction.arguments) {
+      Ref& slot = f_.slots[first_slot_ + argument];
+      if (slot != nullptr && slot->is_spread(Tag::kIterator)) slot = nullptr;  // It is used up.
+    }
     const Instruction* consumer = only_consumer(code);
     if (consumer != nullptr && needs_no_list(instruction, *consumer)) {
       write(instruction.result, f_.aggregate({}, arguments));
-    } else if (const auto view = view_for_loop(instruction, arguments, consumer)) {
-      write(instruction.result, f_.aggregate({Tag::kView, static_cast<int64_t>(*view)}, arguments));
+    } else if (const Ref walk =
+                   is_only_walked(code) ? emit_walk(f_, instruction, arguments) : nullptr) {
+      watch_entry_run(f_, instruction, arguments);
+      write(instruction.result, walk);
     } else if (is_left_to_concatenation(code, arguments)) {
       write(instruction.result, arguments[0]);
     } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
@@ -151,16 +156,26 @@ class FunctionEmitter {
     return nullptr;
   }
 
-  // `for ... in d.items()` need not make its view.
-  static std::optional<View> view_for_loop(const Instruction& made, const Refs& arguments,
-                                           const Instruction* consumer) {
-    if (consumer == nullptr || consumer->op != Op::kForEach || made.op != Op::kCallMethod ||
-        !among(made.name, {Operation::kKeys, Operation::kValues, Operation::kItems}) ||
-        arguments.size() != 1 || !arguments[0]->is(kDicts) || !CW_OPTIMISE("dicts_walked")) {
-      return std::nullopt;
+  // Whether the first instruction's result goes only to a later loop of the run, perhaps by way of
+  // other iterators.
+  bool is_only_walked(std::span<const Instruction> run) const {
+    constexpr size_t kFurthest = 32;
+    const Register made = run[0].result;
+    if ((run[0].op != Op::kCallLibrary && run[0].op != Op::kCallMethod) || made == kNoRegister ||
+        !liveness_.is_read_once(made)) {
+      return false;
     }
-    if (made.name == Operation::kItems) return View::kItems;
-    return made.name == Operation::kKeys ? View::kKeys : View::kValues;
+    for (size_t i = 1; i < std::min(run.size(), kFurthest); ++i) {
+      const Instruction& next = run[i];
+      if (std::ranges::count(next.arguments, made) > 0)
+        return next.op == Op::kForEach || (takes_walks(next) && is_only_walked(run.subspan(i)));
+      bool is_assigned = false;
+      const auto alone = run.subspan(i, 1);
+      for_each_instruction(alone,
+                           [&](const Instruction& step) { is_assigned |= step.result == made; });
+      if (is_assigned) return false;
+    }
+    return false;
   }
 
   // An f-string writes out its plain numbers itself, so that they need not become strs first.
