@@ -148,7 +148,7 @@ Atom& AtomSet::add(Tag tag, std::string_view bytes, uint64_t hash, size_t slot) 
   atom.size = is_ascii || tag != Tag::kStr ? std::ssize(bytes) : count_characters(atom.text);
   atom.number = first_bytes(bytes);
   added_bytes_ += sizeof(Atom) + bytes.size();
-  live_.push_back({&atom, hash});
+  live_.emplace_back(&atom, hash);
   slots_[slot] = (hash & ~kAddressMask) | reinterpret_cast<uint64_t>(&atom);
   if (2 * live_.size() >= slots_.size()) rebuild(4 * slots_.size());
   return atom;

@@ -21,13 +21,17 @@ class Blocks {
   Blocks(const Blocks&) = delete;
   ~Blocks();
 
+  // Whether take() has one at hand.
+  bool has_ready(size_t bytes) const { return classes_[class_of(bytes)].free != 0; }
   // Of 1 to kMostBytes.
   char* take(size_t bytes) {
-    const size_t number = class_of(bytes);
-    SizeClass& own = classes_[number];
-    if (own.free == 0) [[unlikely]] {
-      refill(number);
+    if (!has_ready(bytes)) [[unlikely]] {
+      refill(class_of(bytes));
     }
+    return take_ready(bytes);
+  }
+  char* take_ready(size_t bytes) {
+    SizeClass& own = classes_[class_of(bytes)];
     char* const block = own.base + kGrain * std::countr_zero(own.free);
     own.free &= own.free - 1;
     return block;

@@ -90,6 +90,12 @@ struct Cell {
   bool operator==(const Cell&) const = default;
 };
 
+// Word by word. One wide load of two words that have just been stored would wait for the cache.
+inline void copy_cell(const Cell& from, Cell& to) {
+  to.tag = static_cast<const volatile Cell&>(from).tag;
+  to.word = from.word;
+}
+
 // A set of tags.
 class Tags {
  public:

@@ -33,7 +33,10 @@ void Heap::keep_for_good() {
   allowance_ = kLeastAllowance;
 }
 
-void Heap::sound_alarm() {
+void Heap::book() {
+  meter.note_allocation(unbooked_);
+  allocated_ += std::exchange(unbooked_, 0);
+  if (!collection_due()) return;
   alarm_ = 0;
   if (allocated_ > allowance_ + kMostBetweenCollections) give_up();
 }
@@ -97,11 +100,21 @@ Cell Heap::intern_loose(Cell cell) {
   return cell;
 }
 
+Sequence& Heap::make_sequence(int64_t size, int64_t number, int64_t room) {
+  const int64_t inline_room = room <= kMostInlineCells ? room : 1;
+  const size_t bytes = sizeof(Sequence) + inline_room * sizeof(Cell);
+  charge(bytes);
+  Sequence& sequence = *sequence_at(blocks_.take(bytes), 0, number, inline_room);
+  if (room > inline_room) move_items(sequence, room, 0);
+  sequence.size = size;
+  return sequence;
+}
+
 Cell Heap::sequence(Tag tag, std::span<const Cell> items, int64_t number) {
   const Cell cell = blank_sequence(tag, std::ssize(items), number);
   Cell* next = sequence_of(cell).items;
-  for (const Cell item : items)
-    *next++ = item;
+  for (const Cell& item : items)
+    copy_cell(item, *next++);
   return cell;
 }
 

@@ -30,16 +30,22 @@ class Heap {
   Cell sequence(Tag tag, std::span<const Cell> items = {}, int64_t number = 0);
   // Its items must be set before anything reads it.
   Cell blank_sequence(Tag tag, int64_t size, int64_t number) {
-    const int64_t room = size > 0 && size <= kMostInlineCells ? size : kFirstCells;
-    charge(sizeof(Sequence) + room * sizeof(Cell));
-    Sequence& sequence = *new (blocks_.take(sizeof(Sequence) + room * sizeof(Cell))) Sequence;
-    sequence.number = number;
-    sequence.items = sequence.start();
-    sequence.limit = sequence.items + room;
-    if (size > room) move_items(sequence, size, 0);
-    sequence.size = size;
-    return cell_of(tag, sequence);
+    return blank_sequence(tag, size, number, room_for(size));
   }
+  Cell blank_sequence(Tag tag, int64_t size, int64_t number, int64_t room) {
+    const Sequence* const sequence = ready_sequence(size, number, room);
+    return cell_of(tag, sequence != nullptr ? *sequence : make_sequence(size, number, room));
+  }
+  // The same with no call, or else null.
+  [[gnu::always_inline]] Sequence* ready_sequence(int64_t size, int64_t number, int64_t room) {
+    const size_t bytes = sizeof(Sequence) + room * sizeof(Cell);
+    if (room > kMostReadyCells || unbooked_ + bytes >= kBookedBytes || !blocks_.has_ready(bytes))
+      return nullptr;
+    unbooked_ += bytes;
+    return sequence_at(blocks_.take_ready(bytes), size, number, room);
+  }
+  // An empty sequence is about to grow.
+  static constexpr int64_t room_for(int64_t size) { return size > 0 ? size : 3; }
   Cell table(Tag tag, int64_t number = 0);
   // With None at the keys of `model`, which must outlast it unchanged.
   Cell table_like(Tag tag, int64_t number, const Table& model);
@@ -49,9 +55,8 @@ class Heap {
   // Leaves it with no room, as a new one is.
   static void drop_rows(Table& table);
   void charge(size_t bytes) {
-    meter.note_allocation(bytes);
-    allocated_ += bytes;
-    if (allocated_ > allowance_) sound_alarm();
+    unbooked_ += bytes;
+    if (unbooked_ >= kBookedBytes) book();
   }
   Meter meter;
 
@@ -105,7 +110,12 @@ class Heap {
   void sweep();
 
  private:
-  void sound_alarm();
+  void book();
+  Sequence& make_sequence(int64_t size, int64_t number, int64_t room);
+  static Sequence* sequence_at(char* block, int64_t size, int64_t number, int64_t room) {
+    Cell* const items = reinterpret_cast<Cell*>(block + sizeof(Sequence));
+    return new (block) Sequence{{size, number}, items, items + room};
+  }
   void give_back(void* buffer, size_t bytes);
   Table& blank_table(Tag tag, int64_t number, size_t rows);
   void mark_parts(Cell compound);
@@ -132,11 +142,14 @@ class Heap {
   void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
 
   static constexpr int64_t kMostInlineCells = 64;
-  static constexpr int64_t kFirstCells = 3;  // An empty sequence is about to grow.
+  static constexpr int64_t kMostReadyCells = 13;
+  // Allocations are counted this many bytes at a time, against the line that makes the last.
+  static constexpr size_t kBookedBytes = 4099;
   // Objects are reused while they are still in the second-level cache.
   static constexpr size_t kLeastAllowance = size_t{256} << 10;
 
   int64_t& alarm_;
+  size_t unbooked_ = 0;
   size_t allocated_ = 0;             // Bytes since the last sweep.
   size_t root_bytes_ = 0;            // Likewise. Marking them takes time too.
   size_t allowance_ = SIZE_MAX / 2;  // There is no limit on what is kept for good.

@@ -110,10 +110,30 @@ int64_t intern_bytes(Frame* frame, const char* bytes, size_t count) {
                       [&](Session& s) { return s.machine.heap().padded_str({bytes, count}).word; });
 }
 
+[[gnu::noinline]] int64_t make_sequence(Frame* frame, int64_t size, int64_t number, int64_t room) {
+  return guarded_word(frame, [&](Session& s) {
+    return s.machine.heap().blank_sequence(Tag::kTuple, size, number, room).word;
+  });
+}
+
 // Compiled code fills in the items.
-int64_t new_sequence(Frame* frame, Tag tag, int64_t number, int64_t size) {
-  return guarded_word(
-      frame, [&](Session& s) { return s.machine.heap().blank_sequence(tag, size, number).word; });
+int64_t new_sequence(Frame* frame, int64_t size, int64_t number, int64_t room) {
+  Sequence* const ready = frame->session->machine.heap().ready_sequence(size, number, room);
+  return ready != nullptr ? reinterpret_cast<int64_t>(ready)
+                          : make_sequence(frame, size, number, room);
+}
+
+// A list or a tuple of these, and then of those.
+int64_t join_items(Frame* frame, const Cell* these, int64_t count, const Cell* those,
+                   int64_t more) {
+  const int64_t made = new_sequence(frame, count + more, 0, Heap::room_for(count + more));
+  if (made == kFailedWord) return made;
+  Cell* next = sequence_of({Tag::kTuple, made}).items;
+  for (const Cell& item : std::span(these, count))
+    copy_cell(item, *next++);
+  for (const Cell& item : std::span(those, more))
+    copy_cell(item, *next++);
+  return made;
 }
 
 int64_t reserve(Frame* frame, Sequence* sequence) {
@@ -411,6 +431,7 @@ std::vector<Helper> all_helpers() {
       helper("intern_bytes", intern_bytes),
       helper("view_text", view_text),
       helper("new_sequence", new_sequence),
+      helper("join_items", join_items),
       helper("reserve", reserve),
       helper("lookup", lookup, Effects::kReads),
       helper("lookup_any", lookup_any),

@@ -66,7 +66,8 @@ Cell copy_of_flat_dict(Machine& machine, Cell cell) {
   return is_flat ? make_table(machine, Tag::kDict, 0, items) : Cell();
 }
 
-Cell try_builtins(std::span<const Builtin> builtins, const Call& call) {
+[[gnu::always_inline]] inline Cell try_builtins(std::span<const Builtin> builtins,
+                                                const Call& call) {
   for (const Builtin builtin : builtins) {
     if (const Cell result = builtin(call); result.bound()) return result;
   }
@@ -85,18 +86,6 @@ bool only_reads(const Call& call) {
 }
 
 }  // namespace
-
-Cell Call::keyword(std::string_view name) const {
-  const auto found = std::ranges::find(operation.keywords, name);
-  if (found == operation.keywords.end()) return {};
-  return arguments[size() + (found - operation.keywords.begin())];
-}
-
-bool Call::only_keywords(std::initializer_list<std::string_view> names) const {
-  return std::ranges::all_of(operation.keywords, [&](const std::string& keyword) {
-    return std::ranges::find(names, keyword) != names.end();
-  });
-}
 
 Machine::Machine(const Program& program, const Manifest& manifest, Library& library, int64_t& alarm)
     : program_(program), library_(library), heap_(alarm) {
@@ -159,7 +148,8 @@ Cell Machine::evaluate(const Call& call) {
   return heap_.sequence(Tag::kList, sequence_of(memo.result).cells());
 }
 
-Cell Machine::run(const Operation& operation, std::span<const Cell> arguments) {
+[[gnu::always_inline]] inline Cell Machine::run(const Operation& operation,
+                                                std::span<const Cell> arguments) {
   const Call call{*this, *operation.instruction, arguments};
   // The machine drains an iterator first, so a handler would not find what CPython leaves in it.
   const auto before_failure = [&] {

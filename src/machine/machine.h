@@ -37,8 +37,18 @@ struct Call {
   }
   bool takes(size_t count) const { return takes(count, count); }
   // Unbound if it was not passed.
-  Cell keyword(std::string_view name) const;
-  bool only_keywords(std::initializer_list<std::string_view> names) const;
+  [[gnu::always_inline]] Cell keyword(std::string_view name) const {
+    for (size_t i = 0; i < operation.keywords.size(); ++i) {
+      if (operation.keywords[i] == name) return arguments[size() + i];
+    }
+    return {};
+  }
+  [[gnu::always_inline]] bool only_keywords(std::initializer_list<std::string_view> names) const {
+    size_t listed = 0;
+    for (const std::string_view name : names)
+      listed += keyword(name).bound() ? 1 : 0;
+    return listed == operation.keywords.size();
+  }
 };
 
 // Returns kDeclined, having changed nothing, for arguments that it does not handle. Its result may

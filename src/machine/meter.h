@@ -15,10 +15,7 @@ class Meter {
   void watch(const SourceLine& line) { line_ = &line; }
 
   void note_python_call() { ++current().python_calls; }
-  void note_allocation(size_t bytes) {
-    unsampled_ += bytes;
-    if (unsampled_ >= kSampleBytes) sample();
-  }
+  void note_allocation(size_t bytes) { current().allocated_bytes += bytes; }
 
   // Hands over what it has counted since the last time.
   void add_to(Costs& costs, const Program& program) {
@@ -29,13 +26,9 @@ class Meter {
   }
 
  private:
-  static constexpr size_t kSampleBytes = 4099;
-
-  [[gnu::noinline]] void sample() { current().allocated_bytes += std::exchange(unsampled_, 0); }
   LineCost& current() { return lines_[line_ != nullptr ? *line_ : SourceLine()]; }
 
   const SourceLine* line_ = nullptr;
-  size_t unsampled_ = 0;
   std::map<SourceLine, LineCost> lines_;
 };
 

@@ -21,6 +21,20 @@ bool same_item(const Machine& machine, Cell left, Cell right, int depth = 0);
 std::partial_ordering order(const Machine& machine, Cell left, Cell right, int depth = 0);
 bool holds(const Machine& machine, Cell left, Relation relation, Cell right);
 
+// The order of two scalars of one kind. Unordered for any other pair, and for a NaN.
+[[gnu::always_inline]] inline std::partial_ordering plain_order(Cell left, Cell right) {
+  if (left.tag != right.tag) return std::partial_ordering::unordered;
+  if (left.tag == Tag::kFloat) return left.as_float() <=> right.as_float();
+  if (is(left, kIntegers | kTimes)) return left.word <=> right.word;
+  if (!is(left, Tag::kStr | Tag::kBytes)) return std::partial_ordering::unordered;
+  if (left.word == right.word) return std::partial_ordering::equivalent;
+  const Atom& one = atom_of(left);
+  const Atom& other = atom_of(right);
+  if (one.number != other.number && !one.is_loose && !other.is_loose)
+    return one.number <=> other.number;
+  return one.text <=> other.text;  // UTF-8 sorts by code point.
+}
+
 std::partial_ordering compare_numbers(Cell left, Cell right) noexcept;
 
 // The value of a member of an IntEnum or the like; any other cell as it is.

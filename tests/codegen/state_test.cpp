@@ -121,6 +121,45 @@ TEST(NativeState, AnIteratorNotesItsSourceWhenItIsMade) {
   }
 }
 
+TEST(NativeState, SlicesSumsAndShortSorts) {
+  check(R"(
+    seen, xs, last = [], [], ()
+    for t in txns:
+        xs = xs[-6:] + [t.x, t.k] if t.k else xs[t.m:] + []
+        last = (last + (t.s,))[-3:]
+        ys = [x for x in xs]
+        ys[t.k - 6:t.k % 5] = ys if t.m else (t.m, t.s)
+        zs = xs + xs
+        del zs[t.k - 3:t.m]
+        seen.append((xs[t.k - 8:4 - t.k], last[:t.k - 2], ys, zs, xs[::-2], (t.k,) + (t.s, 1)))
+        seen.append((sum(xs), sum([t.k, True] * t.k), (t.k - 6).bit_length(), (last or [1]) * 1))
+        seen.append((sorted(xs), sorted(zs, reverse=True), sorted(last), max(last), min(zs + [0])))
+        seen.append(sorted([(x // 99, s) for x, s in zip(xs, last)], key=lambda p: p[0], reverse=t.k % 2))
+        low, middle, high = sorted([t.k % 3, float(t.k % 2), t.k > 9])
+        seen.append((low, middle, high, sorted((-0.0, t.k * 0.0)), tuple(sorted((t.s, "b", "é")))))
+        try:
+            seen.append((xs if t.m else last) + [t.k])
+            seen.append(sorted((t.m, 2, 1)))
+        except TypeError:
+            seen.append(t.k)
+    return seen)",
+        400);
+}
+
+TEST(NativeState, AListThatOneFieldSettlesIsNewForEachRecord) {
+  check(R"(
+    seen = []
+    for t in txns:
+        a, b = map(len, (t.s + " x").split(" ", 1))
+        both = sorted((t.s, "b"))
+        both.append(a + b + t.k)
+        letters = [c for c in t.s]
+        letters.append(t.k)
+        seen.append((both, letters))
+    return seen)",
+        100);
+}
+
 TEST(NativeState, Windows) {
   check(R"(
     recent, last3, peak = defaultdict(deque), deque(maxlen=3), 0

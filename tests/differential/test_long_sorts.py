@@ -24,7 +24,7 @@ def job(txns):
 
 
 def radix_sorts(source, table):
-    return harness.split(source, table).probes.get("optimisation.radix_sorted_lists", 0)
+    return harness.split(source, table).probes.get("codegen.radix_sort", 0)
 
 
 @pytest.mark.parametrize(

@@ -188,6 +188,8 @@ Ref emit_binary(Flow& f, const Name& name, Ref left, Ref right, bool in_place) {
       return emit_binary(f, name, target, right);
     });
   }
+  if (const Ref both = name == Operation::kPlus ? emit_concatenation(f, left, right) : nullptr)
+    return both;
   if (const Ref wide = emit_wide_binary(f, name, left, right)) return wide;
   if (among(name, {Operation::kPlus, Operation::kMinus, Operation::kTimes, Operation::kDivide})) {
     const auto in_general = [&] { return apply(f, operation(Op::kBinary, name), {left, right}); };

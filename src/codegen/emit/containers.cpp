@@ -108,6 +108,7 @@ Ref get_narrowed(Flow& f, Ref container, Ref key) {
                  {container, key->items[0], key->items[1], key->items[2]}, {Tag::kStr});
   }
   container = f.boxed(container);
+  if (const Ref part = emit_slice(f, container, key)) return part;
   // The machine is then asked once in all.
   const bool hoistable =
       container->invariant && key->invariant && !container->tags().has(Tag::kDefaultDict);
@@ -219,14 +220,14 @@ Ref emit_unpack(Flow& f, const Instruction& instruction, Ref iterable) {
   });
 }
 
-Ref emit_list(Flow& f, const Refs& items) {
+Ref emit_list(Flow& f, const Refs& items, int64_t least_room) {
   const NodeId node = f.types.node_at(subsite(f.site, UINT32_MAX));
   Refs cells;
   for (const Ref item : items) {
     cells.push_back(f.boxed(item));
     f.types.store(node, kLoose, cells.back()->type);
   }
-  return f.new_sequence({Tag::kList, node}, 0, cells);
+  return f.new_sequence({Tag::kList, node}, 0, cells, least_room);
 }
 
 Ref emit_container_method(Flow& f, const Instruction& call, const Refs& arguments) {

@@ -82,9 +82,17 @@ Ref emit_tag_test(Flow& f, Ref value, Tags tags);
 Ref emit_get_item(Flow& f, Ref container, Ref key);
 void emit_set_item(Flow& f, Ref container, Ref key, Ref value);
 Ref emit_unpack(Flow& f, const Instruction& instruction, Ref iterable);
-Ref emit_list(Flow& f, const Refs& items);
+Ref emit_list(Flow& f, const Refs& items, int64_t least_room = 0);
 // Null if it is not one that is done inline.
 Ref emit_container_method(Flow& f, const Instruction& call, const Refs& arguments);
+
+// sequences.cpp: null if it is not one that is done inline.
+Ref emit_slice(Flow& f, Ref sequence, Ref slice);
+Ref emit_concatenation(Flow& f, Ref left, Ref right);
+// The number of a spread tuple that stands for a list, as the right side of one `+`.
+inline constexpr int64_t kUnmadeList = -2;
+// What a call of sorted() would put in its list, as a tuple.
+Ref emit_sorted_items(Flow& f, const Instruction& call, const Refs& arguments);
 
 // iteration.cpp: `turn` gets each item, and the join at which to go round again.
 void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done,

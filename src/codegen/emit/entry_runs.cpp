@@ -46,7 +46,9 @@ bool is_poor_end(const Instruction& last) {
       return true;
     case Op::kCallMethod:
     case Op::kCallLibrary:
-      return last.name.text().starts_with("hashlib.") ||
+      return last.name.text().starts_with("hashlib.") || takes_walks(last) ||
+             among(last.name,
+                   {Operation::kMap, Operation::kReversed, Operation::kSorted, Operation::kList}) ||
              std::ranges::any_of(std::array{"split", "partition", "findall", "finditer", "groups"},
                                  [&](const char* end) { return last.name.text().ends_with(end); });
     default:

@@ -93,6 +93,8 @@ Ref builtin(Flow& f, const Instruction& call, const Refs& arguments) {
   if (name == Operation::kPow && count == 2)
     return emit_binary(f, "**", arguments[0], arguments[1]);
   if (name == Operation::kList && count == 0) return emit_list(f, {});
+  if (name == Operation::kTuple && count == 1 && arguments[0]->is_spread(kTuples))
+    return f.aggregate({}, arguments[0]->items);
   if (name == Operation::kInt && count == 0) return f.literal(Value::integer(0));
   if (name == Operation::kFloat && count == 0) return f.literal(Value::real(0));
   if ((name == Operation::kMin || name == Operation::kMax) && count >= 2)

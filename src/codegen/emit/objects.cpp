@@ -138,6 +138,12 @@ Ref call_getter(Flow& f, const Value& getter, Ref argument) {
   return parts.size() == 1 ? parts[0] : f.aggregate({}, std::move(parts));
 }
 
+Ref bit_length(Flow& f, Ref number) {
+  const Wire size = f.CreateBinaryIntrinsic(llvm::Intrinsic::abs, number->payload, f.getFalse());
+  return f.integer(
+      f.CreateSub(f.word(64), f.CreateBinaryIntrinsic(llvm::Intrinsic::ctlz, size, f.getFalse())));
+}
+
 }  // namespace
 
 Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& arguments) {
@@ -239,6 +245,8 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
     if (result == nullptr) result = emit_decimal_rounding(f, call, all);
     if (all.size() == 1 && among(call.name, {Operation::kCopyNegate, Operation::kCopyAbs}))
       result = emit_decimal_unary(f, call, self);
+    if (all.size() == 1 && call.name == "bit_length" && self->is(Tag::kInt))
+      result = bit_length(f, self);
     if (result == nullptr) result = emit_container_method(f, call, all);
     if (result == nullptr) result = emit_keyed_call(f, call, all);
     return result != nullptr ? result : apply(f, call, all);

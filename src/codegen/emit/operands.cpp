@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "machine/objects.h"
+#include "machine/heap.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -205,12 +205,14 @@ Wire Operands::item_address(Ref sequence, Wire position) {
                  sizeof(Cell));
 }
 
-Ref Operands::new_sequence(StaticType type, int64_t number, const Refs& items) {
+Ref Operands::new_sequence(StaticType type, int64_t number, const Refs& items, int64_t least_room) {
   Refs cells;
   for (const Ref item : items)
     cells.push_back(boxed(item));
+  const int64_t size = std::ssize(cells);
   const Wire sequence = call_checked(
-      "new_sequence", {frame(), word(type.tags.first()), word(number), getInt64(cells.size())});
+      "new_sequence",
+      {frame(), word(size), word(number), word(std::max(least_room, Heap::room_for(size)))});
   const Wire first = load_pointer(sequence, offsetof(Sequence, items));
   for (size_t i = 0; i < cells.size(); ++i)
     store_cell(cells[i], at(first, i * sizeof(Cell)));

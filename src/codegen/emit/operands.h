@@ -82,7 +82,7 @@ class Operands : public Code {
   Wire item_address(Ref sequence, Wire position);
 
   Ref boxed(Ref value);
-  Ref new_sequence(StaticType type, int64_t number, const Refs& items);
+  Ref new_sequence(StaticType type, int64_t number, const Refs& items, int64_t least_room = 0);
   // These give up on a tag outside `type`.
   Ref from_cell(Wire tag, Wire word, StaticType type);
   Ref load_cell(Wire address, StaticType type);

@@ -13,6 +13,7 @@ namespace chunkwise::codegen {
 namespace {
 
 constexpr size_t kMaxNesting = 150;
+constexpr int64_t kComprehensionRoom = 8;
 constexpr uint64_t kWorkPerInstruction = 300;
 
 // Pops what a scope pushed, also when a dead end unwinds it.
@@ -127,11 +128,15 @@ class FunctionEmitter {
     }
     const Instruction* consumer = only_consumer(code);
     if (consumer != nullptr && needs_no_list(instruction, *consumer)) {
-      write(instruction.result, f_.aggregate({}, arguments));
+      const int64_t number = consumer->op == Op::kBinary ? kUnmadeList : 0;
+      write(instruction.result, f_.aggregate({Tag::kTuple, number}, arguments));
     } else if (const Ref walk =
                    is_only_walked(code) ? emit_walk(f_, instruction, arguments) : nullptr) {
       watch_entry_run(f_, instruction, arguments);
       write(instruction.result, walk);
+    } else if (const Ref list = emit_new_list(code, arguments, consumer)) {
+      watch_entry_run(f_, instruction, arguments);
+      write(instruction.result, list);
     } else if (is_left_to_concatenation(code, arguments)) {
       write(instruction.result, arguments[0]);
     } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
@@ -204,12 +209,32 @@ class FunctionEmitter {
                     Operation::kMax, Operation::kSorted, Operation::kSet})));
   }
 
-  // `x in [a, b]` and `map(f, [a, b])` need not build their list.
+  // A sort of a few items, or the list that a comprehension is about to fill. Null for all else.
+  Ref emit_new_list(std::span<const Instruction> run, const Refs& arguments,
+                    const Instruction* consumer) {
+    if (const Ref sorted = emit_sorted_items(f_, run[0], arguments))
+      return consumer != nullptr && takes_only_items(*consumer) ? sorted
+                                                                : emit_list(f_, sorted->items);
+    const bool is_filled = run[0].op == Op::kMakeList && arguments.empty() && run.size() > 1 &&
+                           run[1].op == Op::kForEach;
+    return is_filled ? emit_list(f_, {}, kComprehensionRoom) : nullptr;
+  }
+
+  // Whether a tuple will do in place of a list, as its last argument.
+  static bool takes_only_items(const Instruction& step) {
+    return step.op == Op::kUnpack || step.op == Op::kForEach ||
+           (step.op == Op::kCallLibrary && step.keywords.empty() && step.arguments.size() == 1 &&
+            among(step.name, {Operation::kTuple, Operation::kSorted}));
+  }
+
+  // `x in [a, b]`, `map(f, [a, b])` and the like need not build their list.
   bool needs_no_list(const Instruction& made, const Instruction& next) const {
     if ((made.op != Op::kMakeList && made.op != Op::kMakeSet) ||
         made.arguments.size() > kMaxTuplePositions) {
       return false;
     }
+    const bool is_added = next.op == Op::kBinary && next.name == Operation::kPlus;
+    if (made.op == Op::kMakeList && (is_added || takes_only_items(next))) return true;
     if (next.op == Op::kCallLibrary)
       return made.op == Op::kMakeList && next.name == Operation::kMap;
     if (next.op != Op::kCompare || !next.name.has(kSearches)) return false;

@@ -1,5 +1,6 @@
 // Subscripts, attributes, comparisons and iteration on cells of any type.
 #include <algorithm>
+#include <cstring>
 
 #include "machine/builtins.h"
 #include "machine/decimals.h"
@@ -21,10 +22,11 @@ Cell* item_at(Cell sequence, Cell index) {
 
 Cell slice_of(Heap& heap, Cell sequence, Cell slice) {
   const SliceRange range = resolve_slice(slice, sequence_of(sequence).size);
-  const Cell result = heap.sequence(sequence.tag == Tag::kList ? Tag::kList : Tag::kTuple);
-  heap.reserve_back(sequence_of(result), range.count);
+  const Cell result =
+      heap.blank_sequence(sequence.tag == Tag::kList ? Tag::kList : Tag::kTuple, range.count, 0);
   for (int64_t i = 0; i < range.count; ++i) {
-    heap.append(sequence_of(result), sequence_of(sequence).items[range.start + i * range.step]);
+    copy_cell(sequence_of(sequence).items[range.start + i * range.step],
+              sequence_of(result).items[i]);
   }
   return result;
 }
@@ -33,12 +35,16 @@ void replace_slice(Machine& machine, Cell list, Cell slice, std::span<const Cell
   Sequence& sequence = sequence_of(list);
   const SliceRange range = resolve_slice(slice, sequence.size);
   if (range.step != 1) give_up();
-  std::vector<Cell> tail(replacement.begin(), replacement.end());
-  tail.insert(tail.end(), sequence.items + range.start + range.count,
-              sequence.items + sequence.size);
-  sequence.size = range.start;
-  for (const Cell item : tail)
-    machine.heap().append(sequence, item);
+  Heap& heap = machine.heap();
+  if (replacement.data() == sequence.items)
+    replacement = sequence_of(heap.sequence(Tag::kTuple, replacement)).cells();
+  const int64_t growth = std::ssize(replacement) - range.count;
+  if (growth > 0) heap.reserve_back(sequence, growth);
+  Cell* const rest = sequence.items + range.start + range.count;
+  const int64_t moved = sequence.size - range.start - range.count;
+  if (moved > 0) std::memmove(rest + growth, rest, moved * sizeof(Cell));
+  std::ranges::copy(replacement, sequence.items + range.start);
+  sequence.size += growth;
 }
 
 // What a dict gives for a key that it lacks.
@@ -279,6 +285,7 @@ SliceRange resolve_slice(const Cell* start_stop_step, int64_t size) {
   const int64_t start = bound(parts[0], step > 0 ? low : high);
   const int64_t stop = bound(parts[1], step > 0 ? high : low);
   const int64_t distance = step > 0 ? stop - start : start - stop;
+  if (step == 1) return {start, step, std::max<int64_t>(distance, 0)};
   return {start, step, distance > 0 ? (distance - 1) / std::abs(step) + 1 : 0};
 }
 

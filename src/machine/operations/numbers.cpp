@@ -154,6 +154,11 @@ Cell sum(const Call& call) {
   for (const Cell item : items) {
     if (item.tag == Tag::kFloat && total.tag == Tag::kFloat) {
       total = Cell::real(total.as_float() + item.as_float());
+    } else if (item.tag == Tag::kFloat && total.tag == Tag::kInt) {
+      total = Cell::real(static_cast<double>(total.word) + item.as_float());
+    } else if (int64_t whole = 0; is_whole(item) && total.tag == Tag::kInt &&
+                                  !__builtin_add_overflow(total.word, item.word, &whole)) {
+      total.word = whole;
     } else {
       total = add(call.machine, total, item);
     }

@@ -19,13 +19,15 @@ bool is_exact_float(Cell cell) {
 }
 
 [[gnu::always_inline]] inline bool less(const Machine& machine, Cell left, Cell right) {
+  if (const auto plain = plain_order(left, right); plain != std::partial_ordering::unordered)
+    return plain < 0;
   if (!is_exact_float(left) || !is_exact_float(right))
     return holds(machine, left, Relation::kLess, right);
   return to_float(left) < to_float(right);
 }
 
 // For algorithms that do not make CPython's very comparisons: they agree only on a total order.
-bool surely_less_in_general(const Machine& machine, Cell left, Cell right) {
+[[gnu::noinline]] bool surely_less_in_general(const Machine& machine, Cell left, Cell right) {
   try {
     const std::partial_ordering ordering = order(machine, left, right);
     if (ordering != std::partial_ordering::unordered) return ordering < 0;
@@ -34,20 +36,15 @@ bool surely_less_in_general(const Machine& machine, Cell left, Cell right) {
   give_up();
 }
 
-// A heap's entries are mostly tuples that begin with numbers.
-bool surely_less(const Machine& machine, Cell left, Cell right) {
-  if (left.tag != Tag::kTuple || right.tag != Tag::kTuple) {
+// Keys are mostly scalars, or tuples that differ in their first item.
+[[gnu::always_inline]] inline bool surely_less(const Machine& machine, Cell left, Cell right) {
+  const bool are_tuples = left.tag == Tag::kTuple && right.tag == Tag::kTuple &&
+                          sequence_of(left).size > 0 && sequence_of(right).size > 0;
+  const std::partial_ordering plain = plain_order(are_tuples ? sequence_of(left).items[0] : left,
+                                                  are_tuples ? sequence_of(right).items[0] : right);
+  if (plain == std::partial_ordering::unordered || (are_tuples && plain == 0))
     return surely_less_in_general(machine, left, right);
-  }
-  const std::span<const Cell> ones = sequence_of(left).cells();
-  const std::span<const Cell> others = sequence_of(right).cells();
-  for (size_t i = 0; i < std::min(ones.size(), others.size()); ++i) {
-    if (!is_exact_float(ones[i]) || !is_exact_float(others[i])) break;
-    if (to_float(ones[i]) < to_float(others[i])) return true;
-    if (to_float(ones[i]) > to_float(others[i])) return false;
-    if (to_float(ones[i]) != to_float(others[i])) break;
-  }
-  return surely_less_in_general(machine, left, right);
+  return plain < 0;
 }
 
 std::span<const Cell> keys_for(const Call& call, std::span<const Cell> items) {
@@ -57,10 +54,34 @@ std::span<const Cell> keys_for(const Call& call, std::span<const Cell> items) {
   return sequence_of(keys).cells();
 }
 
+constexpr size_t kMostToInsert = 6;
+
+void sort_by_inserting(const Machine& machine, std::span<const Cell> given_keys,
+                       std::span<Cell> items, bool descending) {
+  std::array<Cell, kMostToInsert> keys;
+  for (size_t i = 0; i < items.size(); ++i) {
+    Cell key;
+    Cell item;
+    copy_cell(given_keys[i], key);
+    copy_cell(items[i], item);
+    size_t place = i;
+    for (; place > 0 && (descending ? surely_less(machine, keys[place - 1], key)
+                                    : surely_less(machine, key, keys[place - 1]));
+         --place) {
+      copy_cell(keys[place - 1], keys[place]);
+      copy_cell(items[place - 1], items[place]);
+    }
+    keys[place] = key;
+    items[place] = item;
+  }
+}
+
 void sort_in_place(const Call& call, std::span<Cell> items, bool descending) {
   const std::span<const Cell> keys = keys_for(call, items);
+  if (items.size() <= kMostToInsert)
+    return sort_by_inserting(call.machine, keys, items, descending);
   SortWords words(keys, descending);
-  std::vector<uint32_t> places = words.order();
+  const std::span<uint32_t> places = words.order();
   const auto precedes = [&](uint32_t a, uint32_t b) {
     if (a == b) return false;
     const bool swap = a > b;  // Of two equal items, the earlier goes first.
@@ -75,7 +96,7 @@ void sort_in_place(const Call& call, std::span<Cell> items, bool descending) {
     std::sort(first, last, precedes);
     first = last;
   }
-  const std::vector<Cell> unsorted(items.begin(), items.end());
+  const absl::FixedArray<Cell, SortWords::kFew> unsorted(items.begin(), items.end());
   for (size_t i = 0; i < items.size(); ++i)
     items[i] = unsorted[places[i]];
 }
@@ -124,11 +145,15 @@ Cell min_or_max(const Call& call) {
                                       : call.arguments.first(call.size());
   if (items.empty()) return otherwise.bound() ? otherwise : Cell::failed(Failure::kValueError);
   const std::span<const Cell> keys = keys_for(call, items);
-  const auto precedes = call.size() == 1 && is(call[0], kSets) ? surely_less : less;
+  const bool is_set = call.size() == 1 && is(call[0], kSets);
   const bool greatest = call.operation.name == Operation::kMax;
   size_t best = 0;
   for (size_t i = 1; i < keys.size(); ++i) {
-    if (precedes(call.machine, keys[greatest ? best : i], keys[greatest ? i : best])) best = i;
+    const Cell left = keys[greatest ? best : i];
+    const Cell right = keys[greatest ? i : best];
+    const bool wins =
+        is_set ? surely_less(call.machine, left, right) : less(call.machine, left, right);
+    best = wins ? i : best;
   }
   return items[best];
 }

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <optional>
 
-#include "base/optimisation.h"
+#include "base/probe.h"
 #include "base/vector_clones.h"
 #include "machine/decimals.h"
 #include "rows/sort.h"
@@ -14,7 +14,6 @@
 namespace chunkwise::codegen {
 namespace {
 
-constexpr size_t kWords = 3;
 constexpr int kPlaceBits = 7;
 constexpr size_t kLeastForRadix = 1 << kPlaceBits;
 constexpr uint64_t kSign = uint64_t{1} << 63;
@@ -34,6 +33,10 @@ constexpr uint64_t kSign = uint64_t{1} << 63;
   return decimal->coefficient ^ kSign;
 }
 
+std::span<const Cell> parts_of(const Cell& key) {
+  return is(key, kTuples) ? sequence_of(key).cells() : std::span(&key, 1);
+}
+
 // For a few distinct items. Counting the lesser ones takes no branch, which a sort would
 // mispredict.
 CW_VECTOR_CLONES void sort_by_counting(const int64_t* items, size_t count, size_t padded,
@@ -50,15 +53,15 @@ CW_VECTOR_CLONES void sort_by_counting(const int64_t* items, size_t count, size_
 
 }  // namespace
 
-SortWords::SortWords(std::span<const Cell> keys, bool descending) : size_(keys.size()) {
+SortWords::SortWords(std::span<const Cell> keys, bool descending)
+    : size_(keys.size()),
+      words_(keys.empty() ? 0 : (std::min(kWords, parts_of(keys[0]).size()) + 1) * size_),
+      places_(size_) {
   if (keys.empty()) return;
-  const auto parts_of = [](const Cell& key) -> std::span<const Cell> {
-    return is(key, kTuples) ? sequence_of(key).cells() : std::span(&key, 1);
-  };
   const std::span<const Cell> first = parts_of(keys[0]);
   size_t usable = std::min(kWords, first.size());
   bool is_whole = true;
-  int64_t* __restrict const words = packed::renew(words_, (usable + 1) * keys.size());
+  int64_t* __restrict const words = words_.data();
   const uint64_t flipped = descending ? ~kSign : kSign;
   for (size_t i = 0; i < keys.size() && usable > 0; ++i) {
     const std::span<const Cell> parts = parts_of(keys[i]);
@@ -82,15 +85,16 @@ SortWords::SortWords(std::span<const Cell> keys, bool descending) : size_(keys.s
   is_whole_ = is_whole && usable == first.size() && usable > 0;
 }
 
-std::vector<uint32_t> SortWords::order() {
-  std::vector<uint32_t> places(size_);
+std::span<uint32_t> SortWords::order() {
+  const std::span<uint32_t> places(places_.data(), size_);
   std::iota(places.begin(), places.end(), 0);
   // As what is appended in the order of time often is.
   if (std::ranges::is_sorted(places, precedes())) return places;
-  if (size_ < kLeastForRadix || !CW_OPTIMISE("radix_sorted_lists")) {
-    size_ < kLeastForRadix ? order_few(places) : void(std::ranges::sort(places, precedes()));
+  if (size_ < kLeastForRadix) {
+    order_few(places);
     return places;
   }
+  CW_PROBE("codegen.radix_sort");
   // As rows whose key is those ints, and then the place.
   std::ranges::copy(places, &words_[parts_ * size_]);
   Schema schema{.columns = std::vector<Column>(parts_ + 1)};
@@ -99,13 +103,14 @@ std::vector<uint32_t> SortWords::order() {
     schema.key.push_back(part);
     batch.columns.push_back({.values = &words_[part * size_]});
   }
-  return rows::key_order(schema, batch);
+  std::ranges::copy(rows::key_order(schema, batch), places.begin());
+  return places;
 }
 
 // An item is the highest bits in which first words differ, and then a place.
 void SortWords::order_few(std::span<uint32_t> places) const {
   constexpr size_t kLanes = 8;
-  const auto [least, greatest] = std::ranges::minmax(std::span(words_).first(size_));
+  const auto [least, greatest] = std::ranges::minmax(std::span(words_.data(), size_));
   const auto distance = [&](int64_t word) { return uint64_t(word) - uint64_t(least); };
   const int shift = std::max(0, int(std::bit_width(distance(greatest))) + kPlaceBits - 63);
   std::array<int64_t, kLeastForRadix + kLanes> items;  // NOLINT(*-member-init)

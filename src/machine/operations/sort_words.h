@@ -1,10 +1,10 @@
 // The start of each sort key as plain numbers, so that a sort of tuples seldom follows a pointer.
 #pragma once
 
-#include <span>
-#include <vector>
+#include <absl/container/fixed_array.h>
 
-#include "base/text_ref.h"
+#include <span>
+
 #include "machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -12,6 +12,8 @@ namespace chunkwise::codegen {
 // If two keys' words differ, Python can compare the keys, and they sort as the words do.
 class SortWords {
  public:
+  static constexpr size_t kFew = 64;  // So many keys need no allocation.
+
   SortWords(std::span<const Cell> keys, bool descending);
 
   // Whether keys with the same words are equal.
@@ -19,7 +21,7 @@ class SortWords {
   bool are_same(uint32_t left, uint32_t right) const { return compare(left, right) == 0; }
 
   // The keys' places, by their words and then by those places.
-  std::vector<uint32_t> order();
+  std::span<uint32_t> order();
 
  private:
   std::strong_ordering compare(uint32_t left, uint32_t right) const {
@@ -37,10 +39,14 @@ class SortWords {
   }
   void order_few(std::span<uint32_t> places) const;
 
+  static constexpr size_t kWords = 3;
+
   size_t size_;
   size_t parts_ = 0;
   bool is_whole_ = true;
-  packed::Unset<int64_t> words_;  // By part, and then by place. It has room for one more part.
+  // By part, and then by place. It has room for one more part.
+  absl::FixedArray<int64_t, (kWords + 1) * kFew> words_;
+  absl::FixedArray<uint32_t, kFew> places_;
 };
 
 }  // namespace chunkwise::codegen
