@@ -19,7 +19,7 @@ namespace chunkwise {
 namespace {
 
 constexpr const char* kPreamble = R"(
-import bisect, hashlib, heapq, ipaddress, itertools, math, operator, re, statistics, unicodedata, zlib
+import bisect, hashlib, heapq, ipaddress, math, operator, re, statistics, unicodedata, zlib
 from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from dataclasses import dataclass, field
 from datetime import date, datetime, time, timedelta, timezone

@@ -79,6 +79,7 @@ TEST(NativeState, IteratorsThatOnlyALoopGetsAreNotMade) {
       "zip(xs, t.k if t.m else q)"};
   for (const std::string& walk : walks) {
     check(R"(
+    import itertools
     seen, xs, q, d = [], [], deque(maxlen=4), {}
     for t in txns:
         xs = xs[-5:] + [t.x] if t.k else []
