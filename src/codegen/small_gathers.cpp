@@ -7,7 +7,6 @@
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
 
 #include "base/error.h"
-#include "base/optimisation.h"
 #include "machine/row_bits.h"
 
 namespace chunkwise::codegen {
@@ -70,7 +69,7 @@ void permute_small_gathers(llvm::Function& function) {
   }
   for (llvm::Instruction* gather : gathers) {
     auto* const addresses = llvm::dyn_cast<llvm::GetElementPtrInst>(gather->getOperand(0));
-    if (addresses != nullptr && CW_OPTIMISE("small_gathers")) add_short_cut(*gather, *addresses);
+    if (addresses != nullptr) add_short_cut(*gather, *addresses);
   }
 }
 

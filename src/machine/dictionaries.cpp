@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/decimal_word.h"
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/vector_clones.h"
 
@@ -238,7 +237,7 @@ uint32_t Dictionaries::count_padded(ColumnIndex column) const {
 
 // One by one, each would wait for the cache twice.
 void Dictionaries::intern(ColumnIndex column, std::span<const uint32_t> codes) {
-  if (tag_of_column(column) == Tag::kDecimal || !CW_OPTIMISE("intern_ahead")) return;
+  if (tag_of_column(column) == Tag::kDecimal) return;
   machine_.heap().intern_all(tag_of_column(column), views_[column].text, views_[column].offsets,
                              codes, dictionaries_[column].words.data());
 }

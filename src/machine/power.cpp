@@ -4,8 +4,6 @@
 
 #include <cmath>
 
-#include "base/optimisation.h"
-
 namespace chunkwise::codegen {
 namespace {
 
@@ -25,8 +23,7 @@ bool is_far_from_tie(double rounded, double error) {
 }  // namespace
 
 double power_of(double base, double exponent) {
-  static const bool kIsOn = CW_OPTIMISE("quick_squares");
-  if (kIsOn && std::fabs(base) > 0x1p-40 && std::fabs(base) < 0x1p40) {
+  if (std::fabs(base) > 0x1p-40 && std::fabs(base) < 0x1p40) {
     if (exponent == 2 && is_far_from_tie(base * base, error_of_square(base))) return base * base;
     if (exponent == 0.5 && base > 0) {
       const double root = std::sqrt(base);

@@ -5,7 +5,6 @@
 
 #include "base/codec.h"
 #include "base/key.h"
-#include "base/optimisation.h"
 #include "program/built_times.h"
 #include "program/compare.h"
 
@@ -65,7 +64,7 @@ std::optional<Whole> whole_for(const Shape& shape, const Program& program) {
     if (type.kind != ClassKind::kPlain && type.kind != ClassKind::kDataclass) return std::nullopt;
     whole = {Kind::kObject, shape.number, {}, shape.names};
   }
-  return CW_OPTIMISE("objects_in_columns") ? std::optional(whole) : std::nullopt;
+  return whole;
 }
 
 ColumnIndex take_column(Schema& schema, const Column& wanted, std::vector<ColumnIndex>& spare) {
@@ -215,8 +214,7 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
     return packing;
   }
   const std::optional<Column> wanted = column_for(type);
-  if (!wanted && has_room && maker != nullptr && suits_union(type) &&
-      CW_OPTIMISE("union_columns")) {
+  if (!wanted && has_room && maker != nullptr && suits_union(type)) {
     return add_union(schema, type, spare);
   }
   // A column of its own keeps its type apart from the others'.

@@ -196,7 +196,7 @@ const Grammar kMathGrammar = {{'S',
 TEST(NativeFilter, AnyCallOfLibmIsComparedWithALimit) {
   const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
   const size_t loops = wanted != nullptr ? std::stoul(wanted) : 80;
-  const uint64_t before = probe_counts()["optimisation.late_math"];
+  const uint64_t before = probe_counts()["codegen.late_math"];
   for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
     std::mt19937_64 random(seed);
     const std::string body = fmt::format(
@@ -212,7 +212,7 @@ TEST(NativeFilter, AnyCallOfLibmIsComparedWithALimit) {
     loop.add_sink({.fold = Fold::kAll});
     EnginePair(std::move(loop), table(), host_cpu_level()).compare_stretch();
   }
-  EXPECT_GT(probe_counts()["optimisation.late_math"] - before, loops / 2);
+  EXPECT_GT(probe_counts()["codegen.late_math"] - before, loops / 2);
 }
 
 // The result is never used, so the rows are dropped until the call would raise.

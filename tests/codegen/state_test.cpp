@@ -348,7 +348,7 @@ TEST(NativeState, TextThatWaitsInAVariableIsThatOfItsOwnRow) {
             previous = t
     return found)",
         20'000);
-  EXPECT_GT(probe_counts()["optimisation.waiting_texts"], 0);
+  EXPECT_GT(probe_counts()["codegen.waiting_texts"], 0);
 }
 
 TEST(NativeState, NumbersAmongValuesOfManyKinds) {
@@ -359,7 +359,7 @@ TEST(NativeState, NumbersAmongValuesOfManyKinds) {
         a, b = mixed[t.row % 5], mixed[t.k % 4]
         found.append((a + b, a - b, b * b / 7 if t.k % 4 < 3 else 0, a / b if b else 0, a < b, a == b))
     return found)");
-  EXPECT_GT(probe_counts()["optimisation.likely_numbers"], 0);
+  EXPECT_GT(probe_counts()["codegen.likely_numbers"], 0);
 }
 
 std::string loop_with_rules(int rules) {

@@ -212,7 +212,7 @@ TEST(NativeText, OnlyWhatDependsOnOneFieldIsKeptByEntry) {
       }
       table.merge_repeated_texts();
     }
-    const uint64_t before = probe_counter("optimisation.once_for_each_entry");
+    const uint64_t before = probe_counter("codegen.entry_run");
     for (int count = 0; count < 25; ++count) {
       std::string loop = start;
       for (int line = 0; line < 3; ++line)
@@ -220,7 +220,7 @@ TEST(NativeText, OnlyWhatDependsOnOneFieldIsKeptByEntry) {
       SCOPED_TRACE(loop);
       EnginePair({loop, tables[0].schema}, tables[0], host_cpu_level()).compare_stretch(&tables[1]);
     }
-    EXPECT_GT(probe_counter("optimisation.once_for_each_entry"), before + 20);
+    EXPECT_GT(probe_counter("codegen.entry_run"), before + 20);
   });
 }
 

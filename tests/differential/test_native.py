@@ -194,7 +194,7 @@ def test_the_filter_sees_when_the_label_of_a_group_is_the_leading_key(records, k
                         last[t.tag] = t.small
             return found
         """
-    probe = "optimisation.label_is_key"
+    probe = "codegen.label_is_key"
     before = split("def job(txns): pass").probes.get(probe, 0)
     run = check(source, tables.awkward(3000), cuts=[900])
     assert run.engines == {"native"} and (run.probes.get(probe, 0) > before) == is_key

@@ -1,7 +1,7 @@
 // Python's operators on numbers. An int that leaves 64 bits gives the record up.
 #include <algorithm>
 
-#include "base/optimisation.h"
+#include "base/probe.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/times.h"
 #include "machine/builtins.h"
@@ -172,9 +172,10 @@ Ref try_as_numbers(Flow& f, Ref left, Ref right, llvm::function_ref<Ref(Ref, Ref
   constexpr size_t kMostBlocks = 600;
   if (std::max(left->tags().count(), right->tags().count()) <= kMostTagsToSplit ||
       !left->tags().has(kUsual) || !right->tags().has(kUsual) ||
-      f.function().size() > kMostBlocks || !CW_OPTIMISE("likely_numbers")) {
+      f.function().size() > kMostBlocks) {
     return nullptr;
   }
+  CW_PROBE("codegen.likely_numbers");
   return f.choose(
       f.both(f.has_tag(left, kUsual), f.has_tag(right, kUsual)),
       [&] { return on_numbers(f.narrow(left, kUsual), f.narrow(right, kUsual)); }, otherwise,

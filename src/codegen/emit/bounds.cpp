@@ -10,7 +10,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "base/optimisation.h"
+#include "base/probe.h"
 #include "codegen/emit/lanes.h"
 #include "machine/helpers.h"
 
@@ -53,7 +53,7 @@ Lanes::Bounds Lanes::bounds(Wire value) {
   if (const Wire exact = widen(value)) return {exact, exact};
   if (const auto known = bounded_.find(value); known != bounded_.end()) return known->second;
   auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
-  if (instruction == nullptr || depth_ >= kMaxDepth || !CW_OPTIMISE("bounds")) return {};
+  if (instruction == nullptr || depth_ >= kMaxDepth) return {};
   ++depth_;
   const Bounds found = bound_instruction(*instruction);
   --depth_;
@@ -134,10 +134,10 @@ Lanes::Bounds Lanes::bound_power(llvm::CallInst& call, Bounds x) {
 Lanes::Bounds Lanes::bound_loosely(llvm::CallInst& call, llvm::StringRef name, Bounds x) {
   const auto* const listed = std::ranges::find(kEnclosures, name, &Enclosure::name);
   const bool is_wave = name == "math.sin" || name == "math.cos";
-  if (sources_.calls || (listed == std::end(kEnclosures) && !is_wave && name != "math.pow") ||
-      !CW_OPTIMISE("late_math")) {
+  if (sources_.calls || (listed == std::end(kEnclosures) && !is_wave && name != "math.pow")) {
     return {};
   }
+  CW_PROBE("codegen.late_math");
   if (is_wave) return bound_wave(call, x, name == "math.cos" ? 0.25 : 0);
   if (name == "math.pow") return bound_power(call, x);
   for (const Wire argument : call.args()) {

@@ -1,6 +1,5 @@
 #include "codegen/emit/built.h"
 
-#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "machine/builtins.h"
 #include "machine/helpers.h"
@@ -35,7 +34,7 @@ Wire zone_entry(Flow& f, Ref zone, Wire micros, Wire fold) {
                              : f.CreateAdd(fold, f.word(static_cast<int64_t>(Reading::kWall)));
     return f.integer(f.call_checked("zone_entry", {f.frame(), zone->payload, reading, micros}));
   };
-  if (!zone->root()->invariant || !CW_OPTIMISE("zone_tables")) return ask()->payload;
+  if (!zone->root()->invariant) return ask()->payload;
   const Wire tables = ask_about(f, zone, [&](Wire tag, Wire address) {
     return f.at(f.call("zone_tables", {f.frame(), tag, address}), 0);
   });
@@ -177,7 +176,7 @@ Wire emit_built_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref
 Ref emit_ip_address(Flow& f, const Instruction& call, const Refs& arguments) {
   if (!among(call.name, {Operation::kIpaddressIpAddress, Operation::kIpaddressIPv4Address}) ||
       arguments.size() != 1 || !call.keywords.empty() || arguments[0]->invariant ||
-      !arguments[0]->is(Tag::kStr | Tag::kNone) || !CW_OPTIMISE("ipv4_words")) {
+      !arguments[0]->is(Tag::kStr | Tag::kNone)) {
     return nullptr;
   }
   const Ref maker = f.literal(Value::library(call.name));

@@ -6,6 +6,7 @@
 #include "codegen/emit/tables.h"
 #include "codegen/emit/texts.h"
 #include "program/operations.h"
+#include "machine/objects.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -88,6 +89,15 @@ Wire relate_items(Flow& f, const Relation& relation, const Refs& left, const Ref
   return f.choose(same_item(f, left[from], right[from]), rest, decide)->payload;
 }
 
+// An interned str has its first bytes as a number, which settles most pairs.
+Wire relate_texts(Flow& f, const Relation& relation, Ref left, Ref right, Flow::Path otherwise) {
+  const Wire one = f.load_word(left->payload, offsetof(Object, number));
+  const Wire other = f.load_word(right->payload, offsetof(Object, number));
+  const Wire is_settled = f.either(f.CreateICmpNE(one, other), f.CreateICmpEQ(left->payload, right->payload));
+  const auto by_numbers = [&] { return f.boolean(f.CreateICmp(relation.on_words, one, other)); };
+  return f.choose(is_settled, by_numbers, otherwise)->payload;
+}
+
 Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (left->is(kNumbers) && right->is(kNumbers)) return relate_numbers(f, relation, left, right);
   if (left->is_spread(kTuples) && right->is_spread(kTuples) &&
@@ -103,6 +113,7 @@ Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
     return f.CreateICmp(relation.on_words, left->payload, right->payload);
   }
   const auto otherwise = [&] { return f.boolean(by_machine(f, relation.name, left, right)); };
+  if (left->is(Tag::kStr) && right->is(Tag::kStr)) return relate_texts(f, relation, left, right, otherwise);
   Wire order = emit_decimal_order(f, relation.on_floats, left, right, otherwise);
   if (order == nullptr) order = emit_built_order(f, relation.on_words, left, right, otherwise);
   return order != nullptr ? order : otherwise()->payload;

@@ -1,7 +1,6 @@
 // Subscripts and the most frequent methods of lists, deques, tuples, dicts and sets.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/tables.h"
@@ -116,7 +115,7 @@ Ref get_narrowed(Flow& f, Ref container, Ref key) {
     const std::string part =
         container->is(kTuples) && literal_int(key) >= 0 ? part_at(*literal_int(key)) : kLoose;
     const StaticType type = f.types.load(container->type.node, part);
-    if (container->invariant && container->unchecked_tag == nullptr && CW_OPTIMISE("list_gathers"))
+    if (container->invariant && container->unchecked_tag == nullptr)
       return load_constant_item(f, container, key, type);
     return f.load_cell(checked_address(f, container, key), type);
   }

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/decimal_word.h"
-#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "machine/decimal_context.h"
 #include "program/operations.h"
@@ -270,8 +269,7 @@ Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& 
     const bool orders = next.op == Op::kCompare && next.name.has(kOrders);
     if (!(rounds || orders) || !reads || next.arguments[0] != made || !f.handlers.empty())
       return nullptr;
-    return CW_OPTIMISE("rounded_quotients") ? f.aggregate({Tag::kTuple, kQuotient}, arguments)
-                                            : nullptr;
+    return f.aggregate({Tag::kTuple, kQuotient}, arguments);
   }
   return nullptr;
 }
@@ -286,8 +284,7 @@ Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& argument
   };
   const size_t positional = arguments.size() - call.keywords.size();
   const auto way = kToInteger.find(call.name);
-  if (way != kToInteger.end() && arguments.size() == 1 && positional == 1 &&
-      CW_OPTIMISE("inline_rounding")) {
+  if (way != kToInteger.end() && arguments.size() == 1 && positional == 1) {
     const Rounded whole = round_to(f, number, f.word(decimal_word(1, 0)), f.word(way->second));
     return f.choose(
         whole.holds,
@@ -309,7 +306,7 @@ Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& argument
     unit = arguments[1]->payload;
     if (arguments.size() == 3) name = arguments[2];
   }
-  if (unit == nullptr || !name->invariant || name->spread || !CW_OPTIMISE("inline_rounding"))
+  if (unit == nullptr || !name->invariant || name->spread)
     return is_quotient(number) ? apply(f, call, by_machine()) : nullptr;
   const Rounded rounded = round_to(f, number, unit, rounding_for(f, name));
   const ShortResult result =

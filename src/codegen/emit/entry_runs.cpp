@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "base/optimisation.h"
+#include "base/probe.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/text_uses.h"
@@ -197,7 +197,8 @@ std::optional<EntryRun> find_entry_run(Flow& f, std::span<const Instruction> cod
     return std::nullopt;
   }
   std::optional<EntryRun> run = RunFinder(f, registers, liveness).find(code);
-  return run && CW_OPTIMISE("once_for_each_entry") ? run : std::nullopt;
+  if (run) CW_PROBE("codegen.entry_run");
+  return run;
 }
 
 Ref emit_entry_run(Flow& f, ColumnIndex column, Flow::Path compute) {

@@ -353,9 +353,7 @@ void emit_search(Flow& f, const RowLoop& loop) {
     return is_long(test) || llvm::any_of(columns_read(f.reads, test), is_wide);
   };
   const auto is_worth_it = [](const VectorLoopPlan& search) { return !search.columns.empty(); };
-  if (!f.reads.seeks || llvm::none_of(f.manifest.filter.columns, is_wide) ||
-      !CW_OPTIMISE("search_first"))
-    return;
+  if (!f.reads.seeks || llvm::none_of(f.manifest.filter.columns, is_wide)) return;
   f.manifest.search =
       emit_coarse_filter(f, loop, offsetof(Frame, search_groups), {is_dear, is_worth_it});
 }

@@ -1,6 +1,5 @@
 #include "codegen/emit/fixed_lookups.h"
 
-#include "base/optimisation.h"
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
 #include "machine/text_sets.h"
@@ -12,7 +11,7 @@ namespace {
 bool suits(Ref container, Ref key, Tags kinds) {
   const Tags words = key->tags() - Tag::kNone;
   return container->root()->invariant && !container->root()->spread && !key->invariant &&
-         words.count() == 1 && words.within(kinds) && CW_OPTIMISE("fixed_lookups");
+         words.count() == 1 && words.within(kinds);
 }
 
 // In the prologue.
@@ -110,8 +109,7 @@ Ref text_is_member(Flow& f, Ref container, Ref text) {
 }
 
 bool is_text_set(Ref container, Ref key) {
-  return container->is(kDicts | kSets | kIndexables) && suits(container, key, Tag::kStr) &&
-         CW_OPTIMISE("text_sets");
+  return container->is(kDicts | kSets | kIndexables) && suits(container, key, Tag::kStr);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <llvm/Analysis/ValueTracking.h>
 
-#include "base/optimisation.h"
 #include "codegen/emit/paths.h"
 #include "codegen/emit/texts.h"
 
@@ -70,7 +69,7 @@ Wire emit_first_slot(Flow& f, size_t index, std::span<const Wire> words) {
 }
 
 void emit_group_prefetches(Flow& f, const RowLoop& loop, Wire position) {
-  if (f.manifest.indexes.empty() || !CW_OPTIMISE("groups_ahead")) return;
+  if (f.manifest.indexes.empty()) return;
   const Paths paths(f, loop);
   llvm::BasicBlock* const fetch = f.new_block();
   f.SetInsertPoint(fetch);

@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "base/optimisation.h"
+#include "base/probe.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/filter.h"
 #include "codegen/emit/groups_ahead.h"
@@ -79,9 +79,10 @@ void restate_label(Flow& f, Ref before) {
   std::set<Wire> seen = {before->payload};
   if (!before->tags().has(Tag::kUnbound) || !label->is(tag) || !(Tag::kInt | kTimes).has(tag) ||
       llvm::isa<llvm::Constant>(label->payload) || !f.program.closing->at_keys ||
-      !is_only_ever_key(f, label->payload, seen) || !CW_OPTIMISE("label_is_key")) {
+      !is_only_ever_key(f, label->payload, seen)) {
     return;
   }
+  CW_PROBE("codegen.label_is_key");
   const Ref key = emit_field(f, leading);
   f.guard(f.CreateICmpEQ(label->payload, key->payload));
   label = key;

@@ -2,7 +2,6 @@
 // no quicker than the body's call, but all around it stays free of branches.
 #include <llvm/IR/Module.h>
 
-#include "base/optimisation.h"
 #include "codegen/emit/lanes.h"
 #include "machine/helpers.h"
 
@@ -79,7 +78,7 @@ Wire Lanes::call_in_each_lane(llvm::CallInst& call, llvm::ArrayRef<Wire> operand
   llvm::Function& helper = *call.getCalledFunction();
   if (!(may_call_ || needed_.contains(&call)) || !helper.getName().starts_with(kHelperPrefix) ||
       !helper.doesNotAccessMemory() || !call.getType()->isDoubleTy() ||
-      !call.getArgOperand(0)->getType()->isDoubleTy() || !CW_OPTIMISE("calls_in_lanes")) {
+      !call.getArgOperand(0)->getType()->isDoubleTy()) {
     return nullptr;
   }
   const Wire arrays = f_.scratch(operands.size() * kFilterLanes);

@@ -3,7 +3,6 @@
 #include <llvm/IR/IntrinsicInst.h>
 #include <llvm/IR/PatternMatch.h>
 
-#include "base/optimisation.h"
 #include "codegen/emit/masks.h"
 #include "codegen/emit/texts.h"
 #include "codegen/small_gathers.h"
@@ -156,7 +155,7 @@ Wire Lanes::widen_atoms(llvm::Instruction& user, const TextRead& read) {
 Wire Lanes::widen_text_equality(llvm::CmpInst& compare) {
   const std::optional<TextRead> left = as_text_read(compare.getOperand(0));
   const std::optional<TextRead> right = as_text_read(compare.getOperand(1));
-  if (left && right && compare.isEquality() && CW_OPTIMISE("fields_compared")) {
+  if (left && right && compare.isEquality()) {
     return f_.CreateICmp(compare.getPredicate(), widen_atoms(compare, *left),
                          widen_atoms(compare, *right));
   }

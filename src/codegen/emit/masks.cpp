@@ -6,7 +6,6 @@
 #include <map>
 #include <optional>
 
-#include "base/optimisation.h"
 #include "codegen/emit/decisions.h"
 
 namespace chunkwise::codegen {
@@ -264,7 +263,6 @@ void share_repeats(BasicBlock& block) {
 // Masks share their logic, so some gain only together, and others only alone.
 void simplify_masks(BasicBlock& turn) {
   constexpr size_t kMostMasks = 100;
-  if (!CW_OPTIMISE("short_masks")) return;
   const std::vector<Rewriting> all = find_rewritings(turn);
   const auto cost = [&] { return cost_of(live_instructions(turn)); };
   const auto use_all = [&](Wire Rewriting::* which) {

@@ -3,7 +3,6 @@
 #include <llvm/ADT/SmallPtrSet.h>
 #include <llvm/IR/IntrinsicInst.h>
 
-#include "base/optimisation.h"
 #include "machine/helpers.h"
 #include "machine/period_tables.h"
 
@@ -59,7 +58,7 @@ Ref emit_per_period(Flow& f, size_t operation, const Refs& arguments, StaticType
     wires.append({argument->tag, argument->payload});
   }
   const std::optional<PeriodRead> read = period_behind(f, wires);
-  if (!read || !CW_OPTIMISE("once_a_period")) return nullptr;
+  if (!read) return nullptr;
 
   const int64_t slots = read->period == Period::kDay ? kDaySlots : kHourSlots;
   const Wire table = f.hoist([&] {

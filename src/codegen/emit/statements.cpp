@@ -1,7 +1,6 @@
 // Blocks, jumps and exceptions of one inlined function.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/entry_runs.h"
 #include "codegen/emit/text_operations.h"
@@ -376,8 +375,7 @@ Ref emit_call_out(Flow& f, FunctionIndex function, const Refs& arguments) {
   constexpr Tags kScalars =
       (kImmediates - Tag::kUnbound) | Tag::kStr | Tag::kBytes | Tag::kBigInt | Tag::kDecimal;
   const auto may_be_scalar = [&](Ref argument) { return argument->tags().has(kScalars); };
-  if (!std::ranges::all_of(arguments, may_be_scalar) || !is_stateless(f.program, function) ||
-      !CW_OPTIMISE("recursion_in_python"))
+  if (!std::ranges::all_of(arguments, may_be_scalar) || !is_stateless(f.program, function))
     f.leave_to_python(f.program.functions[function].name + " calls itself");
   Refs scalars;
   for (const Ref argument : arguments)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -25,8 +24,7 @@ Wire unless_sealed(Flow& f, Ref table, Wire row, Wire same) {
 }
 
 bool stays_spread(Ref key) {
-  return key->is_spread(kTuples) && !key->items.empty() && key->whole == nullptr &&
-         CW_OPTIMISE("spread_keys");
+  return key->is_spread(kTuples) && !key->items.empty() && key->whole == nullptr;
 }
 
 bool is_plain(Ref key) {
@@ -72,8 +70,7 @@ Wire at_first_slots(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<W
   constexpr size_t kMostItems = 5;
   const bool suits = is_plain(key) || (stays_spread(key) && key->items.size() <= kMostItems &&
                                        std::ranges::all_of(key->items, is_plain));
-  if (!suits || !(table->is(kSets) || table->is(kDicts)) || f.function().size() > kMostBlocks ||
-      !CW_OPTIMISE("inline_probes")) {
+  if (!suits || !(table->is(kSets) || table->is(kDicts)) || f.function().size() > kMostBlocks) {
     return search();
   }
   const int64_t width = table->is(kSets) ? 1 : 2;

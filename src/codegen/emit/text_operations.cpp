@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
@@ -26,7 +25,7 @@ std::vector<uint32_t> memo_keys(Flow& f, const Refs& arguments, StaticType resul
   }
   const bool fits = keys.size() <= kMaxMemoKeys && f.manifest.memos.size() < kMaxMemos &&
                     !result.tags.within(kCompounds - Tag::kMatch);
-  return fits && CW_OPTIMISE("remembered_text") ? keys : std::vector<uint32_t>();
+  return fits ? keys : std::vector<uint32_t>();
 }
 
 Ref call_machine(Flow& f, size_t operation, const Refs& arguments, StaticType result,
@@ -199,7 +198,7 @@ Ref emit_only_piece(Flow& f, std::span<const Instruction> run, const Liveness& l
     return nullptr;
   }
   const int64_t index = run[1].constant.number();
-  if (index < -kMostPieces || index >= kMostPieces || !CW_OPTIMISE("only_piece")) return nullptr;
+  if (index < -kMostPieces || index >= kMostPieces) return nullptr;
   f.require(f.has_tag(arguments[0], Tag::kStr), Failure::kAttributeError);
   Refs all = arguments;
   all[0] = f.narrow(all[0], Tag::kStr);

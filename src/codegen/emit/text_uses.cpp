@@ -2,7 +2,6 @@
 
 #include <llvm/ADT/SmallPtrSet.h>
 
-#include "base/optimisation.h"
 #include "machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -30,7 +29,7 @@ TextUse strongest(llvm::SmallVector<const llvm::Use*> pending) {
       return TextUse::kKept;
     }
   }
-  return CW_OPTIMISE("loose_text") ? strongest : TextUse::kKept;
+  return strongest;
 }
 
 }  // namespace

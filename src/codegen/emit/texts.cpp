@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
+#include "base/probe.h"
 #include "codegen/emit/text_uses.h"
 
 namespace chunkwise::codegen {
@@ -71,10 +71,10 @@ class WaitingTexts {
              llvm::cast<llvm::Instruction>(user)->getParent() == read.getParent();
     };
     if (llvm::none_of(read.users(), llvm::IsaPred<llvm::PHINode>) ||
-        llvm::any_of(read.users(), is_near) || places_.size() > kMostPhis ||
-        !CW_OPTIMISE("waiting_texts")) {
+        llvm::any_of(read.users(), is_near) || places_.size() > kMostPhis) {
       return;
     }
+    CW_PROBE("codegen.waiting_texts");
     reads_.insert(&read);
     reach(read);
   }

@@ -2,7 +2,6 @@
 // spread over three words, which hold any product of two numbers of 95 bits.
 #include <llvm/ADT/StringExtras.h>
 
-#include "base/optimisation.h"
 #include "codegen/emit/built.h"
 #include "codegen/emit/emitters.h"
 #include "program/operations.h"
@@ -103,8 +102,7 @@ Ref remainder(Flow& f, Wire wide, Ref divisor) {
 }  // namespace
 
 Ref emit_wide_binary(Flow& f, const Name& name, Ref left, Ref right) {
-  if (!can_widen(left) || !can_widen(right) || !is_likely_wide(name, left, right) ||
-      !CW_OPTIMISE("wide_ints")) {
+  if (!can_widen(left) || !can_widen(right) || !is_likely_wide(name, left, right)) {
     return nullptr;
   }
   const std::optional<llvm::APInt> literal = literal_of(right);

@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/optimisation.h"
 #include "codegen/rewrite/registers.h"
 #include "codegen/rewrite/rewrite.h"
 
@@ -43,7 +42,7 @@ void delay_in(Block& block, const std::set<Register>& movable) {
     const Register made = block[i].result;
     Block* branch =
         movable.contains(made) ? branch_that_reads(std::span(block).subspan(i + 1), made) : nullptr;
-    if (branch != nullptr && CW_OPTIMISE("late_empty_containers")) {
+    if (branch != nullptr) {
       branch->insert(branch->begin(), std::move(block[i]));
       block.erase(block.begin() + static_cast<ptrdiff_t>(i));
       continue;

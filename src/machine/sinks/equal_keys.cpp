@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "machine/sinks/column_builder.h"
 #include "machine/table.h"
@@ -22,8 +21,7 @@ bool compares_by_cells(const Form& form) {
 EqualKeys::EqualKeys(Machine& machine, std::span<const Form> forms)
     : machine_(machine),
       forms_(forms),
-      starts_with_cells_(std::ranges::all_of(forms, compares_by_cells) &&
-                         CW_OPTIMISE("groups_by_cells")) {
+      starts_with_cells_(std::ranges::all_of(forms, compares_by_cells)) {
   clear();
 }
 

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <pcre2.h>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "machine/machine.h"
 #include "machine/text/bytes.h"
@@ -53,8 +52,7 @@ Matcher::Matcher(const Translation& translation, int64_t flags, Anchor anchor, b
   if (code_ == nullptr || pcre2_jit_compile(code_, PCRE2_JIT_COMPLETE) != 0) return;
   data_ = pcre2_match_data_create_from_pattern(code_, nullptr);
   if (data_ != nullptr) spans_ = pcre2_get_ovector_pointer(data_);
-  if (!is_wide && anchor == Anchor::kNone && CW_OPTIMISE("pattern_clues"))
-    clue_ = std::make_unique<ClueFinder>(translation.clue);
+  if (!is_wide && anchor == Anchor::kNone) clue_ = std::make_unique<ClueFinder>(translation.clue);
 }
 
 Matcher::~Matcher() {
@@ -72,8 +70,7 @@ bool Matcher::find(std::string_view text, size_t from, bool must_advance) {
 
 Pattern::Pattern(Cell compiled) : compiled_(compiled) {
   const std::span<const Value> parts = atom_of(compiled).value->items();
-  if (parts.size() != 2 || parts[0].kind() != Kind::kStr || parts[1].kind() != Kind::kInt ||
-      !CW_OPTIMISE("compiled_patterns")) {
+  if (parts.size() != 2 || parts[0].kind() != Kind::kStr || parts[1].kind() != Kind::kInt) {
     return;
   }
   flags_ = parts[1].number();

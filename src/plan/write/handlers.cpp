@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/optimisation.h"
 #include "plan/prove/folds.h"
 #include "plan/write/writer.h"
 #include "program/operations.h"
@@ -231,7 +230,7 @@ bool always_compares(const Terms& terms, const Abstract& value, PartsToTest& tes
       items.kinds &= ~kNone;
     }
     if (has_place && key->number() > 0 && (items.kinds & kDecimal) != 0 &&
-        items.only(kWhole | kDecimal) && CW_OPTIMISE("decimals_that_break_ties")) {
+        items.only(kWhole | kDecimal)) {
       return tests.for_nan.insert(key->number()), true;
     }
     return always_compares(terms, items, tests, depth + 1,
@@ -287,8 +286,7 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
         .limit =
             Limit{.bound = terms.root(facts.best_only->limit), .at_least = 0, .by_equality = true}};
     handler.limit = write_limit(terms, bounded, draft.out.line);
-  } else if (facts.value.kind() == Kind::kDeque && facts.value.number() >= 0 &&
-             CW_OPTIMISE("last_few")) {
+  } else if (facts.value.kind() == Kind::kDeque && facts.value.number() >= 0) {
     // All score alike, so the best are the latest.
     handler.sink.fold = Fold::kBest;
     handler.sink.later_wins = true;

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "analysis/edit.h"
-#include "base/optimisation.h"
 #include "plan/prove/evaluator.h"
 #include "plan/write/writer.h"
 #include "program/operations.h"
@@ -137,8 +136,7 @@ class BoundFinder {
     const Assignments& known = assignments_[condition];
     if (!truth || known.unvisited > 0 || !known.passed) return;
     for (const Test& implied : *known.passed) {
-      if (std::ranges::count(passed, implied) == 0 && CW_OPTIMISE("narrowing_lookups"))
-        passed.push_back(implied);
+      if (std::ranges::count(passed, implied) == 0) passed.push_back(implied);
     }
   }
 

@@ -4,7 +4,6 @@
 
 #include "analysis/edit.h"
 #include "analysis/infer/inference.h"
-#include "base/optimisation.h"
 #include "program/packages.h"
 #include "transform/normalize/package_numbers.h"
 
@@ -49,7 +48,7 @@ void separate_numpy_addends(Loop& loop) {
       for_type.try_emplace(call.index);
     }
   });
-  if (for_type.empty() || !CW_OPTIMISE("numpy_addends")) return;
+  if (for_type.empty()) return;
   for (auto& [sum, second] : for_type) {
     second = add_sink_for_type(loop, loop.program.sinks[sum]);
   }

@@ -6,7 +6,6 @@
 
 #include "analysis/edit.h"
 #include "analysis/infer/inference.h"
-#include "base/optimisation.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -73,7 +72,7 @@ void separate_zero_addends(Loop& loop) {
     if (is_sum(step) && finder.adds_floats_and_zeros(step, sinks[step.index].keys))
       calls.insert(&step);
   });
-  if (calls.empty() || !CW_OPTIMISE("zero_addends")) return;
+  if (calls.empty()) return;
   // Adding a function may move the body's.
   Function body = std::move(loop.body());
   rewrite(body, body.body, [&](Instruction& call, Builder& out) {

@@ -1,7 +1,6 @@
 // Instructions without blocks, and putting what is known into registers.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialiser.h"
@@ -118,8 +117,7 @@ Fact Specialiser::emit(Instruction instruction, const Facts& arguments) {
 Fact Specialiser::evaluate(const Instruction& instruction, std::span<const Fact> arguments) {
   if (instruction.op == Op::kLoad) {
     const Value& value = subject_.loop.facts[instruction.index].value;
-    if (subject_.changing.contains(instruction.index) || !value.bound() ||
-        !CW_OPTIMISE("fixed_structure")) {
+    if (subject_.changing.contains(instruction.index) || !value.bound()) {
       return nullptr;
     }
     fixed.insert(instruction.index);
@@ -176,7 +174,7 @@ Fact Specialiser::call_function(FunctionIndex index, const Facts& arguments) {
   const Function& function = program_.functions[index];
   if (arguments.size() != function.captures + function.parameters) return nullptr;
   if (const Fact value = call_as_tree(index, arguments)) return value;
-  if (subject_.kept.contains(frames_.back().current) || !CW_OPTIMISE("known_calls")) return nullptr;
+  if (subject_.kept.contains(frames_.back().current)) return nullptr;
   note_gain();
   return inline_call(index, arguments);
 }
@@ -201,8 +199,7 @@ Fact Specialiser::call_known(const Instruction& call, const Facts& arguments) {
   }
   if (!callee->is_fixed(kinds_of(Kind::kLibrary))) return nullptr;
   const std::optional<Instruction> operation = operator_for(callee->value.text(), rest.size());
-  if (!operation || (operation->op != Op::kBinary && operation->op != Op::kCompare) ||
-      !CW_OPTIMISE("known_calls")) {
+  if (!operation || (operation->op != Op::kBinary && operation->op != Op::kCompare)) {
     return nullptr;
   }
   note_gain();

@@ -1,7 +1,6 @@
 // Iterators over containers whose items are known, and the containers that are made from them.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialiser.h"
@@ -141,7 +140,6 @@ Register Specialiser::items_to_loop_over(Fact iterable) {
   for (const Local::Entry& entry : local->entries) {
     if (!items.emplace_back(plain_value(entry.value)).bound()) return reg(iterable);
   }
-  if (!CW_OPTIMISE("fixed_pairs")) return reg(iterable);
   note_read(iterable);
   note_gain();
   if (local->kind == kIterator) change(iterable).is_taken = true;
@@ -190,7 +188,6 @@ Fact Specialiser::copy_into_list(const Instruction& call, const Facts& arguments
   } else {
     return nullptr;
   }
-  if (!CW_OPTIMISE("containers_in_registers")) return nullptr;
   std::ranges::for_each(arguments, [&](Fact argument) { use_up(argument); });
   return add_local(std::move(made));
 }
@@ -230,7 +227,7 @@ Fact Specialiser::copy_into_dict(const Instruction& call, const Facts& arguments
       }
     }
   }
-  if (updates.empty() || !CW_OPTIMISE("containers_in_registers")) return nullptr;
+  if (updates.empty()) return nullptr;
   for (const Fact source : std::span(arguments).first(arguments.size() - call.keywords.size())) {
     use_up(source);
   }

@@ -1,7 +1,6 @@
 // Where paths meet. What differs between them is moved to one register, at the end of each.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "transform/specialise/specialiser.h"
 
 namespace chunkwise::analysis {
@@ -119,7 +118,6 @@ Fact Specialiser::merge_tuples(Join& join, const Facts& values) {
       columns[i].push_back((*items)[i]);
     }
   }
-  if (!CW_OPTIMISE("merged_containers")) return nullptr;
   Facts items;
   for (const Facts& column : columns) {
     items.push_back(merge(join, column));
@@ -147,8 +145,7 @@ Fact Specialiser::merge_own_locals(Join& join, const Facts& values) {
       return nullptr;
     }
   }
-  if (auto aligned = versions; !align_keys(aligned) || !CW_OPTIMISE("merged_containers"))
-    return nullptr;
+  if (auto aligned = versions; !align_keys(aligned)) return nullptr;
   const uint32_t id = next_local_++;
   for (size_t i = 0; i < join.size(); ++i) {
     // The first one's maker answers for all.
@@ -214,7 +211,6 @@ void Specialiser::merge_local(Join& join, uint32_t id) {
     Facts present;
     for (const Local& version : versions) {
       const bool has = i < version.entries.size() && version.entries[i].value != nullptr;
-      if (!has && !CW_OPTIMISE("optional_items")) keep_as_it_is(first.maker);
       if (has && version.entries[i].key != nullptr)
         entries[i].key = on_every_path(folder_, version.entries[i].key);
       values.push_back(has ? version.entries[i].value : nullptr);

@@ -1,7 +1,6 @@
 // The lists, dicts and objects that a record makes, while their entries are in registers.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialiser.h"
@@ -143,7 +142,6 @@ Fact Specialiser::make_local(const Instruction& maker, const Facts& arguments) {
   } else {
     return nullptr;
   }
-  if (!CW_OPTIMISE("containers_in_registers")) return nullptr;
   // A key may have no hash. Where it surely has one, this is dropped later.
   if (local.has_open_keys) emit(maker, arguments);
   return add_local(std::move(local));
@@ -290,8 +288,7 @@ Fact Specialiser::pick_entry(const Instruction& instruction, const Facts& argume
   const bool pays = std::ranges::any_of(items.entries, [&](const Local::Entry& entry) {
     return kind == Kind::kDict ? !entry.value->is(Form::kFixed) : entry.value->is_state;
   });
-  if (!pays || !items.is_certain() || items.entries.size() > kMostChoices ||
-      !CW_OPTIMISE("picked_entries")) {
+  if (!pays || !items.is_certain() || items.entries.size() > kMostChoices) {
     return nullptr;
   }
   note_read(arguments[0]);

@@ -2,7 +2,6 @@
 // and `+=` become one change for each item.
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialiser.h"
@@ -138,7 +137,7 @@ Fact Specialiser::merge_into(const Instruction& call, const Facts& arguments) {
                                  : family == kOtherDicts;
   // A set's operator takes only another set.
   if (family == kSet && call.op == Op::kInPlace && items->kind != Kind::kSet) return nullptr;
-  if (!fits || !CW_OPTIMISE("merged_items")) return nullptr;
+  if (!fits) return nullptr;
 
   const bool subtracts = call.name == Operation::kSubtract;
   if (!is_local) {

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "base/text.h"
 #include "program/compare.h"
 #include "program/operations.h"
@@ -158,8 +157,7 @@ Fact Specialiser::join_texts(const Instruction& call, const Facts& arguments) {
   const Local* const list = local_of(arguments[1]);
   if (list == nullptr || list->kind != Kind::kList || list->entries.size() > kMostOptional ||
       !std::ranges::all_of(list->entries,
-                           [](auto& entry) { return entry.value->is_fixed(kStr); }) ||
-      !CW_OPTIMISE("joined_flags")) {
+                           [](auto& entry) { return entry.value->is_fixed(kStr); })) {
     return nullptr;
   }
   note_read(arguments[1]);
@@ -207,8 +205,7 @@ Fact Specialiser::bisect(const Instruction& call, const Facts& arguments) {
   }
   const bool after_equals = call.name != Operation::kBisectBisectLeft;
   if (edges->size() > kMostCompared) return search_as_tree(item, *edges, after_equals);
-  if (std::ranges::adjacent_find(*edges, is_out_of_order) != edges->end() ||
-      !CW_OPTIMISE("bisect")) {
+  if (std::ranges::adjacent_find(*edges, is_out_of_order) != edges->end()) {
     return nullptr;
   }
   note_gain();
@@ -242,8 +239,7 @@ Fact Specialiser::distance(const Instruction& call, const Facts& arguments) {
     if (std::ranges::any_of(points.back(), [](Fact x) { return (x->kinds & ~kNumbers) != 0; }))
       return nullptr;
   }
-  if (points[0].size() != points[1].size() || try_depth_ > 0 || !CW_OPTIMISE("distances"))
-    return nullptr;
+  if (points[0].size() != points[1].size() || try_depth_ > 0) return nullptr;
   note_gain();
   for (const Fact point : arguments)
     note_read(point);

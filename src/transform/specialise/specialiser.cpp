@@ -1,8 +1,6 @@
 // Statements: those that are decided or unrolled, and those that are kept.
 #include "transform/specialise/specialiser.h"
 
-#include "base/optimisation.h"
-
 namespace chunkwise::analysis {
 namespace {
 
@@ -160,7 +158,7 @@ void Specialiser::run_for_each(const Instruction& loop) {
   const Fact iterable = read(loop.arguments[0]);
   const Local* const local = local_of(iterable);
   std::optional<Local> walk = subject_.kept.contains(&loop) ? std::nullopt : walk_of(iterable);
-  if (!walk || !CW_OPTIMISE("unrolling")) return keep_loop(loop, {items_to_loop_over(iterable)});
+  if (!walk) return keep_loop(loop, {items_to_loop_over(iterable)});
   note_read(iterable);
   walk->maker = &loop;
   const bool is_iterator = local != nullptr && local->kind == kIterator;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/optimisation.h"
 #include "base/text.h"
 #include "program/forest.h"
 #include "transform/specialise/specialiser.h"
@@ -120,7 +119,7 @@ bool Specialiser::run_loop_as_tree(const Instruction& loop) {
       read_loop_as_tree(tree_sources(), frame.function, loop,
                         std::span(state_->registers).subspan(frame.first), live_after_label);
   std::tie(gained, insights_) = before;
-  if (!tree || !CW_OPTIMISE("trees")) return false;
+  if (!tree) return false;
   const std::vector<Register> registers = tree->registers;
   const uint32_t exit = tree->exit->index;
   const Facts values = adopt(std::move(*tree), loop);
@@ -137,7 +136,7 @@ Fact Specialiser::call_as_tree(FunctionIndex function, const Facts& arguments) {
     return nullptr;
   }
   std::optional<ReadTree> tree = read_call_as_tree(tree_sources(), function, arguments);
-  return tree && CW_OPTIMISE("trees") ? adopt(std::move(*tree), call)[0] : nullptr;
+  return tree ? adopt(std::move(*tree), call)[0] : nullptr;
 }
 
 // The very steps that `bisect` takes.
@@ -157,7 +156,7 @@ Fact Specialiser::search_as_tree(Fact item, const Facts& edges, bool after_equal
     return static_cast<Tree::Node>(read.tree.splits.size() - 1);
   };
   read.tree.root = search(search, 0, edges.size());
-  if (!is_numeric(read.tree) || !CW_OPTIMISE("bisect")) return nullptr;
+  if (!is_numeric(read.tree)) return nullptr;
   return adopt(std::move(read), *frames_.back().current)[0];
 }
 
