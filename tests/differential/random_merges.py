@@ -161,7 +161,7 @@ def reached_by(seed):
     outcome = check(write(seed), seed)
     after = harness.split("def job(txns): pass").probes
     risen = [name for name, count in after.items() if count > before.get(name, 0)]
-    return [outcome, *(name.removeprefix("optimisation.") for name in risen)]
+    return [outcome, *(name.rpartition(".")[2] for name in risen)]
 
 
 if __name__ == "__main__":

@@ -5,8 +5,8 @@
 #include "codegen/emit/numpy_numbers.h"
 #include "codegen/emit/tables.h"
 #include "codegen/emit/texts.h"
-#include "program/operations.h"
 #include "machine/objects.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -93,7 +93,8 @@ Wire relate_items(Flow& f, const Relation& relation, const Refs& left, const Ref
 Wire relate_texts(Flow& f, const Relation& relation, Ref left, Ref right, Flow::Path otherwise) {
   const Wire one = f.load_word(left->payload, offsetof(Object, number));
   const Wire other = f.load_word(right->payload, offsetof(Object, number));
-  const Wire is_settled = f.either(f.CreateICmpNE(one, other), f.CreateICmpEQ(left->payload, right->payload));
+  const Wire is_settled =
+      f.either(f.CreateICmpNE(one, other), f.CreateICmpEQ(left->payload, right->payload));
   const auto by_numbers = [&] { return f.boolean(f.CreateICmp(relation.on_words, one, other)); };
   return f.choose(is_settled, by_numbers, otherwise)->payload;
 }
@@ -113,7 +114,8 @@ Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
     return f.CreateICmp(relation.on_words, left->payload, right->payload);
   }
   const auto otherwise = [&] { return f.boolean(by_machine(f, relation.name, left, right)); };
-  if (left->is(Tag::kStr) && right->is(Tag::kStr)) return relate_texts(f, relation, left, right, otherwise);
+  if (left->is(Tag::kStr) && right->is(Tag::kStr))
+    return relate_texts(f, relation, left, right, otherwise);
   Wire order = emit_decimal_order(f, relation.on_floats, left, right, otherwise);
   if (order == nullptr) order = emit_built_order(f, relation.on_words, left, right, otherwise);
   return order != nullptr ? order : otherwise()->payload;

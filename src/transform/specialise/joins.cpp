@@ -1,6 +1,7 @@
 // Where paths meet. What differs between them is moved to one register, at the end of each.
 #include <algorithm>
 
+#include "base/probe.h"
 #include "transform/specialise/specialiser.h"
 
 namespace chunkwise::analysis {
@@ -118,6 +119,7 @@ Fact Specialiser::merge_tuples(Join& join, const Facts& values) {
       columns[i].push_back((*items)[i]);
     }
   }
+  CW_PROBE("specialise.merged_containers");
   Facts items;
   for (const Facts& column : columns) {
     items.push_back(merge(join, column));
@@ -146,6 +148,7 @@ Fact Specialiser::merge_own_locals(Join& join, const Facts& values) {
     }
   }
   if (auto aligned = versions; !align_keys(aligned)) return nullptr;
+  CW_PROBE("specialise.merged_containers");
   const uint32_t id = next_local_++;
   for (size_t i = 0; i < join.size(); ++i) {
     // The first one's maker answers for all.

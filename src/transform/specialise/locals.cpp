@@ -1,6 +1,7 @@
 // The lists, dicts and objects that a record makes, while their entries are in registers.
 #include <algorithm>
 
+#include "base/probe.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialiser.h"
@@ -288,9 +289,8 @@ Fact Specialiser::pick_entry(const Instruction& instruction, const Facts& argume
   const bool pays = std::ranges::any_of(items.entries, [&](const Local::Entry& entry) {
     return kind == Kind::kDict ? !entry.value->is(Form::kFixed) : entry.value->is_state;
   });
-  if (!pays || !items.is_certain() || items.entries.size() > kMostChoices) {
-    return nullptr;
-  }
+  if (!pays || !items.is_certain() || items.entries.size() > kMostChoices) return nullptr;
+  CW_PROBE("specialise.picked_entries");
   note_read(arguments[0]);
   note_gain();
   std::vector<Value> table;

@@ -2,6 +2,7 @@
 // and `+=` become one change for each item.
 #include <algorithm>
 
+#include "base/probe.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialiser.h"
@@ -138,6 +139,7 @@ Fact Specialiser::merge_into(const Instruction& call, const Facts& arguments) {
   // A set's operator takes only another set.
   if (family == kSet && call.op == Op::kInPlace && items->kind != Kind::kSet) return nullptr;
   if (!fits) return nullptr;
+  CW_PROBE("specialise.merged_items");
 
   const bool subtracts = call.name == Operation::kSubtract;
   if (!is_local) {
