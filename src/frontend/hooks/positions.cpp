@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/probe.h"
 #include "cpython/convert.h"
 #include "cpython/records.h"
 #include "cpython/scalars.h"
@@ -209,6 +210,7 @@ py::object stretch_of(py::handle sequence, const py::object& positions) {
       current_run().banned.contains(kStretches)) {
     return {};
   }
+  CW_PROBE("frontend.table_stretches");
   py::list ends(py::make_tuple(positions.attr("start")));
   if (positions.attr("stop").cast<size_t>() < py::len(sequence))
     ends.append(positions.attr("stop"));

@@ -2,6 +2,7 @@
 // length that could fit, and the driver runs a record that has another.
 #include <algorithm>
 
+#include "base/probe.h"
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -61,6 +62,7 @@ Operand Lowerer::as_keywords(const Operand& mapping, std::vector<std::string> ex
   Operand keywords{.form = Form::kKeywords, .names = std::move(expected)};
   if (!made_with.empty()) keywords.names = made_with;
   if (keywords.names.empty()) return mapping;
+  CW_PROBE("frontend.spread_keywords");
   const auto text = [](const std::string& name) { return Operand::constant(py::str(name)); };
   if (mapping.form != Form::kRecord) {
     const auto count = static_cast<uint32_t>(keywords.names.size());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
+#include "base/probe.h"
 #include "base/text.h"
 #include "program/operations.h"
 #include "transform/specialise/specialise.h"
@@ -128,6 +129,7 @@ class Speller {
             (step.op == Op::kBinary && i == 0 && may_be_asked_first(arguments[1]))) {
           continue;
         }
+        CW_PROBE("frontend.whole_records");
         if ((types_[record->reg].kinds & analysis::kNone) != 0)
           out.branch(out.compare(record->reg, "is", out.constant(Value::none())),
                      [&] { out.stop(); });
