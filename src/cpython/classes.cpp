@@ -1,5 +1,7 @@
 #include "cpython/classes.h"
 
+#include <algorithm>
+
 #include "cpython/objects.h"
 
 namespace chunkwise {
@@ -94,7 +96,12 @@ class ClassBuilder {
     const py::object maker = library_object("enum.EnumType");
     const py::object body = maker.attr("__prepare__")(description.name, py::tuple(bases));
     body["__module__"] = "job";
-    for (const auto& [name, member] : description.constants) {
+    std::vector<std::pair<std::string, Value>> members(description.constants.begin(),
+                                                       description.constants.end());
+    // A combination of flags names them in the order of their definitions.
+    if (description.bases.size() == 1 && description.bases[0].text().ends_with("Flag"))
+      std::ranges::sort(members, {}, [](const auto& each) { return each.second.number(); });
+    for (const auto& [name, member] : members) {
       const Value& value = member.kind() == Kind::kObject ? member.items().back() : member;
       body[name.c_str()] = to_python(value, definitions_);
     }

@@ -268,7 +268,8 @@ class ValueReader {
     };
     if (py::isinstance(object, known().enumeration)) {
       const py::object members = object.get_type().attr("_member_map_");
-      if (!members.attr("get")(py::getattr(object, "_name_", py::none())).is(object))
+      if (!members.attr("get")(py::getattr(object, "_name_", py::none())).is(object) &&
+          !is_combination_of_flags(object))
         throw NotPlainData("an instance of an enum that is none of its members");
       add(py::str("name"), object.attr("_name_"));
       add(py::str("value"), object.attr("_value_"));
@@ -295,6 +296,14 @@ class ValueReader {
       if (!is_frozen(object)) note_mutable(object);
     }
     return Value::of_items(Kind::kObject, std::move(items), type);
+  }
+
+  static bool is_combination_of_flags(py::handle object) {
+    if (!py::isinstance(object, library_object("enum.Flag"))) return false;
+    const py::handle type = object.get_type();
+    const py::object bits = object.attr("_value_");
+    return (bits & type.attr("_flag_mask_")).equal(bits) &&
+           type.attr("_value2member_map_").attr("get")(bits).is(object);
   }
 
   static bool is_frozen(py::handle object) {

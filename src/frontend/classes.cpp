@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/packages.h"
+#include "frontend/hooks/models.h"
 #include "frontend/place.h"
 
 namespace chunkwise {
@@ -19,15 +20,42 @@ bool derives_from(py::handle type, std::string_view library_class) {
   return false;
 }
 
+// The module and qualified name that a function was written with. Empty for anything else.
+std::string origin_of(py::handle member) {
+  if (!PyFunction_Check(member.ptr())) return "";
+  const py::object module = Place::in_dict(PyFunction_GET_GLOBALS(member.ptr()), "__name__").get();
+  const auto* const code = reinterpret_cast<PyCodeObject*>(PyFunction_GET_CODE(member.ptr()));
+  if (!module || !PyUnicode_Check(module.ptr())) return "";
+  return module.cast<std::string>() + "." + py::handle(code->co_qualname).cast<std::string>();
+}
+
+// Null if it has none.
+py::object model_of_method(py::handle member) {
+  const std::string origin = origin_of(member);
+  if (origin.empty()) return {};
+  return Place::in_dict(Models::get().helper("METHODS"), origin).get();
+}
+
+// A protocol class has this in place of `__init__`. It calls the next one.
+bool is_protocol_init(py::handle member) {
+  return origin_of(member) == "typing._no_init_or_replace_init";
+}
+
+bool is_protocol_hook(py::handle member) {
+  const std::string origin = origin_of(py::getattr(member, "__func__", member));
+  return origin.starts_with("typing.") && origin.ends_with("_proto_hook");
+}
+
 bool is_field_getter(py::handle member) {
   return std::string_view(Py_TYPE(member.ptr())->tp_name).ends_with("_tuplegetter");
 }
 
 bool is_allowed_base(py::handle base, ClassKind kind) {
-  static const Names harmless = {"builtins.object", "abc.ABC", "typing.Generic"};
+  static const Names harmless = {"builtins.object", "abc.ABC", "typing.Generic",
+                                 "typing.Protocol"};
   static const Names of_enums = {"builtins.object", "builtins.int", "builtins.float",
                                  "builtins.str",    "enum.Enum",    "enum.ReprEnum",
-                                 "enum.IntEnum",    "enum.StrEnum"};
+                                 "enum.IntEnum",    "enum.StrEnum", "enum.Flag", "enum.IntFlag"};
   const std::string name = library_name(base).value_or("");
   if (kind == ClassKind::kNamedTuple && name == "builtins.tuple") return true;
   if (kind == ClassKind::kEnum) return of_enums.contains(name);
@@ -82,13 +110,13 @@ bool hides_items(py::handle type, const std::string& name, py::handle member) {
 
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
   static const Names intrusive = {"__new__",     "__del__",          "__getattr__",  "__setattr__",
-                                  "__delattr__", "__getattribute__", "__get__",      "__index__",
-                                  "__copy__",    "__deepcopy__",     "__getstate__", "__setstate__",
-                                  "__reduce__",  "__reduce_ex__"};
+                                  "__delattr__", "__getattribute__", "__get__",      "__index__"};
   const py::dict members(type.attr("__dict__"));
-  if (members.contains("__subclasshook__")) return "which has virtual subclasses";
   for (auto [key, member] : members) {
     const auto name = key.cast<std::string>();
+    if (model_of_method(member) || is_protocol_init(member) || is_protocol_hook(member)) continue;
+    if (name == "__init__" && member.is(library_object("builtins.object").attr(key))) continue;
+    if (name == "__subclasshook__") return "which has virtual subclasses";
     if (is_borrowed(type, name, member, source) ||
         (kind_of_class(type) == ClassKind::kEnum && is_extra_of_enum(name, member)) ||
         hides_items(type, name, member)) {
@@ -100,7 +128,9 @@ std::string why_not_plain_members(py::handle type, const JobSource& source) {
     // A dataclass or named tuple has generated methods, which Class describes.
     const bool generated = !by_job && kind_of_class(type) != ClassKind::kPlain &&
                            !py::str(code.attr("co_filename")).contains("functools");
-    if (by_job ? intrusive.contains(name) : !generated && name.starts_with("__")) {
+    // Values such as a named tuple are copied and pickled without asking.
+    const bool hooks_value = is_copy_hook(name) && !outline_of(type).is_mutable();
+    if (by_job ? intrusive.contains(name) || hooks_value : !generated && name.starts_with("__")) {
       return "which defines " + name;
     }
   }
@@ -111,11 +141,34 @@ std::string role_of(py::handle field) {
   return field.attr("_field_type").attr("name").cast<std::string>();
 }
 
+// Each combination is a member, so they are few. A rebuilt class has them in the order of their bits.
+bool has_plain_flags(py::handle type) {
+  constexpr size_t kMostFlags = 10;
+  int64_t next = 1;
+  for (py::handle flag : type) {
+    if (!py::int_(next).equal(py::object(flag.attr("value")))) return false;
+    next *= 2;
+    if (next > int64_t{1} << kMostFlags) return false;
+  }
+  py::set values;
+  for (auto [name, flags] : py::dict(type.attr("__members__"))) {
+    const py::object value = flags.attr("value");
+    if (!PyLong_CheckExact(value.ptr()) || value < py::int_(0) || value >= py::int_(next)) return false;
+    values.add(value);
+  }
+  const py::object base = type.attr("__base__");
+  return values.size() == py::len(type.attr("__members__")) && !has_own_missing(type) &&
+         py::len(type.attr("__bases__")) == 1 && !is_job_class(base) &&
+         !is_job_class(find_member(type, "__init__")->owner) &&
+         type.attr("_boundary_").is(base.attr("_boundary_"));
+}
+
 std::string why_not_plain_enum(py::handle type) {
+  if (is_flags(type) && !has_plain_flags(type)) return "whose flags are not the lowest ten bits";
   const py::object mixed_in = type.attr("_member_type_");
   for (py::handle member : type) {
     for (py::handle name : member.attr("__dict__")) {
-      static const Names own = {"_name_", "_value_", "_sort_order_", "__objclass__"};
+      static const Names own = {"_name_", "_value_", "_sort_order_", "__objclass__", "_inverted_"};
       const auto word = name.cast<std::string>();
       if (word.starts_with('_') ? !own.contains(word) : !is_literal(member.attr(name))) {
         return "whose members have private or changeable attributes";
@@ -129,7 +182,7 @@ std::string why_not_plain_enum(py::handle type) {
     PyErr_Clear();
     return "whose values can be changed";
   }
-  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value"
+  return !is_flags(type) && py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value"
                                                             : "";
 }
 
@@ -274,6 +327,29 @@ bool is_special(std::string_view name) {
   return name.starts_with("__") && name.ends_with("__");
 }
 
+bool is_flags(py::handle type) {
+  return derives_from(type, "enum.Flag");
+}
+
+void combine_flags(py::handle type) {
+  for (int64_t bits = 0; bits < int64_t{1} << py::len(type); ++bits) {
+    if (!type.attr("_value2member_map_").contains(bits)) type(bits);
+  }
+}
+
+bool is_hook(std::string_view name) {
+  return is_special(name) && !among(name, {"__init__", "__post_init__"});
+}
+
+bool is_copy_hook(std::string_view name) {
+  return among(name, {"__copy__", "__deepcopy__", "__getstate__", "__setstate__", "__reduce__",
+                      "__reduce_ex__"});
+}
+
+bool has_virtual_subclasses(py::handle type) {
+  return py::getattr(type, "_is_protocol", py::none()).ptr() == Py_True;
+}
+
 bool has_dict(py::handle type) {
   return reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
 }
@@ -343,7 +419,9 @@ std::optional<Member> find_member(py::handle type, const std::string& name, py::
   bool searching = !after;
   for (py::handle base : type.attr("__mro__")) {
     const py::object members = base.attr("__dict__");
-    if (searching && members.contains(name)) {
+    if (searching && members.contains(name) && !is_protocol_init(members[name.c_str()])) {
+      if (py::object model = model_of_method(members[name.c_str()]); model && is_job_class(type))
+        return Member{py::reinterpret_borrow<py::object>(type), std::move(model)};
       const py::dict fields = py::getattr(type, "__dataclass_fields__", py::dict());
       // The constructor leaves the default of a field with `init=False` in the class.
       const bool is_field = fields.contains(name) && role_of(fields[name.c_str()]) == "_FIELD" &&

@@ -21,6 +21,20 @@ bool is_list_of_names(py::handle object);
 
 bool is_job_enum(py::handle type);
 
+// Whether it is an enum.Flag.
+bool is_flags(py::handle type);
+// Makes every combination of its flags, which Python would otherwise make as each is first needed.
+void combine_flags(py::handle type);
+
+// Whether it is a special method that Python may call on an instance which has been made.
+bool is_hook(std::string_view name);
+
+// Whether it is a hook that only copying and pickling call.
+bool is_copy_hook(std::string_view name);
+
+// Whether isinstance() could find an instance of a class that does not derive from it.
+bool has_virtual_subclasses(py::handle type);
+
 bool has_dict(py::handle type);  // Whether its instances take any attribute.
 
 // Whether assigning the attribute only stores it in the instance.
@@ -34,7 +48,8 @@ bool has_member_attribute(py::handle type, const std::string& name);
 
 ClassKind kind_of_class(py::handle type);
 
-// What a class, or a base after `after` in its order, defines under `name`.
+// What a class, or a base after `after` in its order, defines under `name`. A method of the
+// library's that has a model (models/methods.py) is that model, and the class's own.
 struct Member {
   py::object owner;
   py::object value;

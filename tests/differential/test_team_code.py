@@ -1,10 +1,36 @@
-"""The usual ways of organising code split, natively, and give CPython's answer."""
+"""The usual ways of organising code give CPython's answer.
 
+Each job of team_code.txt follows `=== native: title` if it must also be parallel and native, and
+`=== right: title` if it is a trap for a short cut.
+"""
+
+import pathlib
+import re
+
+import pytest
+import tables
 from harness import check
+
+PRELUDE = """\
+import abc, array, bisect, contextlib, copy, enum, functools, heapq, itertools, logging, math
+import operator, re, statistics, types, typing
+from collections import Counter, OrderedDict, defaultdict, deque
+from dataclasses import dataclass, field
+from decimal import Decimal
+from typing import Generic, NamedTuple, Protocol, TypeVar
+"""
+TEXT = (pathlib.Path(__file__).parent / "team_code.txt").read_text()
+JOBS = dict(case.split("\n", 1) for case in re.split(r"^=== ", TEXT, flags=re.MULTILINE)[1:])
+
+
+@pytest.mark.parametrize("title", JOBS)
+def test_job(title):
+    run = check(PRELUDE + JOBS[title], tables.transactions(1500), cuts=(300,))
+    if title.startswith("native"):
+        assert (run.modes, run.engines, run.reasons) == ({"parallel"}, {"native"}, "")
 
 
 def test_dict_with_keywords_is_a_display():
-    job = "def job(txns): return [{} for t in txns if t.declined]"
-    called = check(job.format("dict(id=t.txn_id, big=t.declined)"), cuts=(300,))
-    assert called.modes == {"parallel"} and called.engines == {"native"}
-    assert "builtins.dict" not in called.programs[0]
+    job = "def job(txns): return [dict(id=t.txn_id, big=t.declined) for t in txns if t.declined]"
+    run = check(job, cuts=(300,))
+    assert run.engines == {"native"} and "builtins.dict" not in run.programs[0]

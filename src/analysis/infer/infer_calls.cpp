@@ -10,7 +10,7 @@ namespace {
 bool is_blind_to_identity(const Instruction& instruction) {
   const Op op = instruction.op;
   return op == Op::kIf || op == Op::kUnary || op == Op::kBinary || op == Op::kInPlace ||
-         op == Op::kFormat || instruction.name == Operation::kBool;
+         op == Op::kFormat || among(instruction.name, {Operation::kBool, Operation::kLen});
 }
 
 // A closure, getter or bound method that the loop makes. Nothing tells one from the next.

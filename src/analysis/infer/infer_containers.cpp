@@ -141,7 +141,7 @@ std::optional<Abstract> Inferrer::reduce(const Name& name, const Call& call) {
     for (const uint32_t id : heap_.reach(call.at(1))) {
       if (heap_[id].kind == Kind::kLibrary && may_tell_functions_apart(heap_[id].name))
         asks_for_class();
-      if (is_among(heap_[id].name, "abc.ABC typing.Generic"))
+      if (is_among(heap_[id].name, "abc.ABC typing.Generic typing.Protocol"))
         refuse(
             fmt::format("it tests for `{}`, a base that classes lack in pieces", heap_[id].name));
     }

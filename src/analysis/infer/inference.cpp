@@ -272,9 +272,36 @@ void Inferrer::run_if(const Instruction& branch, const Instruction* previous, St
       if (!result_.of(*previous).runs_job_code) none = {none.kinds & kNone};
     }
   }
+  if (previous != nullptr && previous->op == Op::kCompare && previous->name == Operation::kIs &&
+      previous->result == branch.arguments[0]) {
+    narrow_by_class(*previous, state, otherwise);
+  }
   run_block(branch.blocks[0], state);
   run_block(branch.blocks[1], otherwise);
   join(state, otherwise);
+}
+
+// After `type(x) is C`, by which the lowering picks a method.
+void Inferrer::narrow_by_class(const Instruction& test, State& then, State& otherwise) const {
+  const std::vector<const Instruction*>& definitions = frames_[function_].definitions;
+  const Instruction* const asked = definitions[test.arguments[0]];
+  const Instruction* const named = definitions[test.arguments[1]];
+  if (asked == nullptr || asked->op != Op::kCallLibrary || asked->name != Operation::kType ||
+      asked->arguments.size() != 1 || named == nullptr || named->op != Op::kConstant ||
+      named->constant.kind() != Kind::kBuilt || named->constant.text() != "class") {
+    return;
+  }
+  // Nothing has assigned `x` since, if the steps follow one another.
+  const Register tested = asked->arguments[0];
+  const bool is_next = asked == &test - 1 || (asked == &test - 2 && named == &test - 1);
+  if (!is_next || tested == asked->result || tested == named->result || tested == test.result) return;
+  IndexSet instances;
+  for (const uint32_t id : (*then)[tested].objects) {
+    if (heap_[id].kind == Kind::kObject && heap_[id].index == named->constant.items()[0].number())
+      instances.insert(id);
+  }
+  (*otherwise)[tested].objects = (*otherwise)[tested].objects - instances;
+  (*then)[tested] = {0, instances};
 }
 
 void Inferrer::run_loop(const Instruction& loop, const Abstract& item, State& state) {

@@ -61,6 +61,7 @@ class Inferrer {
   void run_block(const Block& block, State& state);
   void run_instruction(const Instruction& instruction, const Instruction* previous, State& state);
   void run_if(const Instruction& branch, const Instruction* previous, State& state);
+  void narrow_by_class(const Instruction& test, State& then, State& otherwise) const;
   void run_loop(const Instruction& loop, const Abstract& item, State& state);
   void run_try(const Instruction& attempt, State& state);
   void assign(Register result, const Abstract& value, State& state);

@@ -1,5 +1,7 @@
 #include "frontend/lower/lower.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/optimisation.h"
@@ -14,6 +16,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/array_changes.h"
+#include "frontend/lower/asking.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/lower/whole_records.h"
 #include "frontend/remote/stand_in.h"
@@ -50,7 +53,13 @@ void refuse_trapped_orders(const LoweredLoop& lowered) {
   }
 }
 
-constexpr int kMaxAttempts = 16;
+constexpr int kMaxAttempts = 24;
+
+// Of all its members, between spaces. An enum's own dir() hides its methods.
+std::string names_in(py::handle type) {
+  const py::object names = library_object("builtins.type").attr("__dir__")(type);
+  return py::str(" ").attr("join")(names).cast<std::string>();
+}
 
 bool yields_in(const Node& loop) {
   const Node& function = loop.enclosing_scope();
@@ -212,6 +221,7 @@ std::optional<LiveLoop> Lowerer::run() {
   check_assumptions();
   if (!outdated_ && !spell_out_records(result_.lowered)) give_up_model(kNamedColumns);
   if (!outdated_) check_receivers();
+  if (!outdated_) check_caches();
   if (!outdated_) check_timing();
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
@@ -254,7 +264,7 @@ void Lowerer::lower_body() {
                    : lower_turn(0, {.form = Form::kRecord});
   const bool falls_through = emitter.reachable();
   program_.functions[0] = emitter.finish(0, 0);
-  if (!outdated_) require_progress(program_.functions[0], falls_through);
+  if (!outdated_ && !stops_for_first_use_) require_progress(program_.functions[0], falls_through);
 }
 
 void Lowerer::lower_rest() {
@@ -331,7 +341,10 @@ void Lowerer::check_receivers() {
   ClassFlow flow(result_.lowered);
   decltype(assumptions_.receivers) found;
   for (const Site& site : sites_) {
-    auto [classes, rest] = flow.of(site.function, site.receiver);
+    // A guess would put a test of the class before every operator.
+    auto [classes, rest] = is_special(site.member) && site.member != "__dataclass_fields__"
+                               ? flow.inferred(site.function, site.receiver)
+                               : flow.of(site.function, site.receiver);
     auto& [types, others] = found[site.path];
     const bool assigns = site.member.ends_with('=');
     const std::string name = site.member.substr(0, site.member.find('='));
@@ -339,10 +352,10 @@ void Lowerer::check_receivers() {
       const py::object& type = result_.definitions.classes[index];
       const auto member = find_member(type, name);
       // A rebuilt class has no slots, so it would take the assignment.
-      const bool is_of_class = (member && is_job_class(member->owner) && needs_class(*member)) ||
+      const bool matters = (member && is_of_class(*member, name)) ||
                                (assigns && !takes_attribute(type, name) &&
                                 kind_of_class(type) != ClassKind::kNamedTuple);
-      if (!is_of_class && !has_member_attribute(type, name) && !names_enum_member(type, name)) {
+      if (!matters && !has_member_attribute(type, name) && !names_enum_member(type, name)) {
         rest.other = true;
       } else if (std::ranges::none_of(types,
                                       [&](const py::object& each) { return each.is(type); })) {
@@ -360,6 +373,27 @@ void Lowerer::check_receivers() {
   outdated_ = !std::ranges::equal(found, assumptions_.receivers, same);
   assumptions_.receivers = std::move(found);
   if (!outdated_) check_hidden_members(flow);
+  if (!outdated_) check_questions(flow);
+}
+
+void Lowerer::check_questions(ClassFlow& flow) {
+  std::set<std::pair<uint32_t, std::string_view>> questions;
+  for_each_question(flow.survey(), [&](uint32_t type, std::string_view methods) {
+    questions.emplace(type, methods);
+  });
+  for (const auto& [index, methods] : questions) {
+    const py::object& type = result_.definitions.classes[index];
+    if (!is_job_class(type) || assumptions_.asked.contains(type.ptr())) continue;
+    const std::vector<std::string> names =
+        absl::StrSplit(methods.empty() ? names_in(type) : std::string(methods), ' ');
+    const auto is_own = [&](const std::string& name) {
+      const auto member = is_hook(name) ? find_member(type, name) : std::nullopt;
+      return member && definition(Operand::live(member->value)) != nullptr;
+    };
+    if (std::ranges::none_of(names, is_own)) continue;
+    assumptions_.asked.insert(type.ptr());
+    outdated_ = true;
+  }
 }
 
 // The inner loops must keep to themselves what they change, and use nothing that the outer change.

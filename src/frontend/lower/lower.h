@@ -10,6 +10,7 @@
 
 #include "cpython/convert.h"
 #include "frontend/hooks/hooks.h"
+#include "frontend/lower/births.h"
 #include "frontend/lower/outputs.h"
 #include "frontend/place.h"
 #include "frontend/remote/held_entries.h"
@@ -35,6 +36,7 @@ struct LiveLoop {
   // names of the functions that those are given to, and so may miss some.
   std::set<Place> closed_over;
   Writes writes;
+  Births births;
   // A level of the nest that is out of step, where the loops around it could tell.
   std::optional<size_t> must_keep_step;
   // The levels that are out of step, where later code could tell if the loops around them are left.

@@ -54,9 +54,8 @@ bool holds_generator(const Operand& value) {
   return value.form == Form::kGenerator || std::ranges::any_of(value.items, holds_generator);
 }
 
-bool is_bare_super(const Node& node) {
-  return node.kind == Syntax::kCall && node.at("func").is_name("super") &&
-         node.list("args").empty();
+bool is_super(const Node& node) {
+  return node.kind == Syntax::kCall && node.at("func").is_name("super");
 }
 
 // Whether `test` holds for any part of the call's arguments.
@@ -110,7 +109,7 @@ Operand Lowerer::call_expression(const Node& node) {
     return call_here(callee);
   }
   const std::string& name = function.word("attr");
-  if (is_bare_super(function.at("value"))) return call_here(super_member(name));
+  if (is_super(function.at("value"))) return call_here(super_member(function.at("value"), name));
   const Operand receiver = expression(function.at("value"));
   if (auto view = known_view(receiver, node)) return *view;
   if (receiver.form == Form::kLive || receiver.form == Form::kInstance) {
@@ -141,16 +140,18 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
     arguments.prepend(callee.items[0]);
     return call(callee.items[1], std::move(arguments));
   }
-  if (callee.form == Form::kInstance || (callee.form == Form::kRegister && callee.object)) {
-    const py::object type =
-        callee.form == Form::kInstance ? py::type::of(callee.object) : callee.object;
+  if (const py::object type = class_of(callee)) {
     const auto member = find_member(type, "__call__");
     if (!member || !is_job_class(member->owner)) throw Unsupported{"a call of this object"};
     return call(bind_member(*member, "__call__", callee, type), std::move(arguments));
   }
-  if (!arguments.names.empty()) throw Unsupported{"keywords for a function that is not known"};
-  arguments.prepend(callee);
-  return emit(Op::kCall, arguments.positional);
+  const auto of_object = [&](const Operand&, const Operand& self) { return call(self, arguments); };
+  return with_method(callee, "__call__", {}, of_object, [&](const Operand& function) {
+    if (!arguments.names.empty()) throw Unsupported{"keywords for a function that is not known"};
+    std::vector<Operand> operands = arguments.positional;
+    operands.insert(operands.begin(), function);
+    return emit(Op::kCall, operands);
+  });
 }
 
 Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
@@ -161,6 +162,7 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (const auto name = model_of_sum(callee))
     return call_library(*name, callee, std::move(arguments));
   if (auto result = call_of_time(callee, arguments)) return *result;
+  if (auto result = call_of_logging(callee, arguments)) return *result;
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
   }
@@ -202,7 +204,7 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
         definition(Operand::live(member->value)) == nullptr && call_node.fields.size() == 1) {
       return fields_as_dict(object, false);
     }
-    if (member && !is_job_class(member->owner)) return call_builtin_method(object, name, arguments);
+    if (member && !is_job_class(member->owner) && name != "__class__") return call_builtin_method(object, name, arguments);
 
     return call(attribute(object, name, nullptr), arguments);
   };
@@ -358,7 +360,8 @@ Activation& Lowerer::activate(const Operand& function, const std::vector<Operand
   return callee;
 }
 
-Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
+Operand Lowerer::call_function(const Operand& function, Arguments arguments,
+                               std::optional<Jump> on_decline) {
   if (function.object.is(Models::get().helper("members"))) {
     return call_helper("each", std::move(arguments.positional));
   }
@@ -375,15 +378,19 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
   }
   const Node& node = *definition(function);
   std::vector<Operand> values = bind(function, std::move(arguments));
+  const py::object self = values.front().form == Form::kInstance ? values.front().object : py::object();
   const bool recursive =
       !Models::get().holds(node) && std::ranges::any_of(inlining_, [&](const Activation* caller) {
-        return caller->function == &node && caller->callable.is(function.object);
+        // Objects that call the same method of their parts are as many as there are parts.
+        return caller->function == &node && caller->callable.is(function.object) &&
+               (!self || caller->self.is(self));
       });
   // With its first turn inlined, the analysis could not read it as a tree.
   const bool descends = !Models::get().holds(node) &&
                         std::all_of(values.begin(), values.end() - 2, is_data) &&
                         returns_own_call(node);
   if ((recursive || descends) && function.form == Form::kLive && !node.scope->generator) {
+    if (operating_ && mentions(node, "NotImplemented")) throw Unsupported{"a recursive operator"};
     values.resize(values.size() - 2);
     return Operand::in(out_->value({.op = Op::kCallFunction,
                                     .arguments = regs(values),
@@ -393,6 +400,8 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
     throw Unsupported{"a recursive generator or closure"};
   }
   Activation& callee = activate(function, values, 0);
+  callee.on_decline = on_decline;
+  callee.self = self;
   if (!node.scope->generator) return inline_body(callee, node.list("body"));
   callee.emitter = out_;
   callee.loop_depth = out_->loop_depth();
@@ -405,7 +414,8 @@ Operand Lowerer::inline_body(Activation& callee, Nodes body) {
   const Scoped callers(inlining_, std::move(stack));
   const Scoped current(here_, &callee);
   Operand result = Operand::none();
-  if (returns_at_end(*callee.function, body) || callee.function->scope->generator) {
+  if ((returns_at_end(*callee.function, body) && !callee.on_decline) ||
+      callee.function->scope->generator) {
     const Label end = out_->new_label();
     const Jump leave = out_->exit(Op::kLeave, end);
     callee.on_return = [&](const Operand& value) {

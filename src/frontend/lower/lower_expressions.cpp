@@ -180,11 +180,9 @@ Operand Lowerer::condition(const Node& node) {
   if (node.kind == Syntax::kBoolOp) {
     return short_circuit(node.list("values"), node.word("op") == "And", true);
   }
-  Operand value = expression(node);
-  if (value.form == Form::kTuple) return Operand::constant(py::bool_(!value.items.empty()));
-  const bool always = value.form == Form::kRecord || value.form == Form::kClosure ||
-                      (value.form == Form::kLive && !PyType_Check(value.object.ptr()));
-  return always ? Operand::constant(py::bool_(true)) : value;
+  const Operand value = expression(node);
+  const Scoped site(call_site_, &node);
+  return truth(value);
 }
 
 Operand Lowerer::choose(const Operand& test, const std::function<Operand()>& then,
@@ -211,7 +209,11 @@ Operand Lowerer::short_circuit(Nodes values, bool conjunction, bool as_condition
   const std::function<Operand()> settled = [&] {
     return as_condition ? Operand::constant(py::bool_(!conjunction)) : first;
   };
-  return choose(first, conjunction ? rest : settled, conjunction ? settled : rest);
+  const Operand test = [&] {
+    const Scoped site(call_site_, &node);
+    return as_condition ? first : truth(first);
+  }();
+  return choose(test, conjunction ? rest : settled, conjunction ? settled : rest);
 }
 
 // CPython compiles `"%s %r" % (a, b)` as an f-string, so it has a's text before it evaluates b.
@@ -262,7 +264,8 @@ Operand Lowerer::binary(const Node& node) {
   if (node.word("op") == "MatMult" && has_packages())
     return emit(Op::kCallLibrary, sides, "_packages.matmul");
   if (!is_union_for_isinstance(node) || !is_class(sides[0])) {
-    return emit(Op::kBinary, sides, symbol_of(node.word("op")));
+    const Scoped site(call_site_, &node);
+    return operate(Op::kBinary, symbol_of(node.word("op")), sides[0], sides[1]);
   }
   if (is_constant(sides[1]) && sides[1].object.is_none())
     sides[1] = Operand::live(py::type::of(py::none()));
@@ -278,7 +281,8 @@ Operand Lowerer::unary(const Node& node) {
   }
   const Operand operand = expression(node.at("operand"));
   if (is_number(operand) && node.word("op") == "USub") return Operand::constant(-operand.object);
-  return emit(Op::kUnary, {operand}, symbol_of(node.word("op")));
+  const Scoped site(call_site_, &node);
+  return operate(symbol_of(node.word("op")), operand);
 }
 
 Operand Lowerer::comparisons(const Node& node, const Operand& left, size_t first) {
@@ -305,7 +309,7 @@ Operand Lowerer::compare(const std::string& relation, const Operand& left, const
         py::bool_(left.object.is(right.object) == (relation == Operation::kEqual)));
   }
   if (relation.ends_with("in")) return membership(relation, left, right);
-  return emit(Op::kCompare, {left, right}, relation);
+  return operate(Op::kCompare, relation, left, right);
 }
 
 Operand Lowerer::subscript(const Operand& container, const Operand& index) {
@@ -343,6 +347,9 @@ Operand Lowerer::sequence(const Node& node) {
                         user.words("ops").back().ends_with("In");
   if (node.kind == Syntax::kSet) {
     if (!searched && is_folded_set(node)) return folded_set(node, items);
+    // Made from a tuple it has the same layout, and pieces know that.
+    if (node.role == "iter")
+      return emit(Op::kCallLibrary, {Operand::tuple(std::move(items))}, "builtins.set");
     if (!literal || !searched) return emit(Op::kMakeSet, items);
     return Operand::constant(checked(PyFrozenSet_New(constants_of(items).ptr())));
   }
@@ -448,10 +455,15 @@ Operand Lowerer::formatted(const Node& node) {
   if (node.kind == Syntax::kFormattedValue) {
     const Operand value = expression(node.at("value"));
     const Node* spec = node.child("format_spec");
-    const int conversion = node.constant.cast<int>();
-    return emit(Op::kFormat,
-                {value, spec != nullptr ? expression(*spec) : Operand::constant(py::str())},
-                conversion < 0 ? "" : std::string(1, static_cast<char>(conversion)));
+    const int code = node.constant.cast<int>();
+    const std::string conversion = code < 0 ? "" : std::string(1, static_cast<char>(code));
+    const auto plain = [&](const Operand& given) {
+      return emit(Op::kFormat,
+                  {given, spec != nullptr ? expression(*spec) : Operand::constant(py::str())},
+                  conversion);
+    };
+    const Scoped site(call_site_, &node);
+    return spec != nullptr || conversion == "a" ? plain(value) : as_text(value, conversion, plain);
   }
   std::vector<Operand> parts;
   for (const Node* part : node.list("values")) {

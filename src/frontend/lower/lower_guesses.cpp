@@ -107,6 +107,7 @@ void LiveLoop::finish() {
   for (const VariableIndex index : may_lack_keys) {
     note_lookups(index);
   }
+  births.settle();
   writes.make();
 }
 

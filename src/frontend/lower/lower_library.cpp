@@ -9,7 +9,6 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
-#include "frontend/uses/purity.h"
 #include "frontend/uses/sequence_uses.h"
 #include "program/operations.h"
 
@@ -36,16 +35,6 @@ std::optional<py::object> known_classes(const Operand& classes) {
   return py::tuple(all);
 }
 
-bool subclasses_str(const JobSource& source) {
-  const auto is_base = [](const Node& node) {
-    return among(last_name(node), {"StrEnum", "UserString", "HTTPMethod"}) ||
-           (node.is_name("str") && (node.role == "bases" || node.parent->word("arg") == "type"));
-  };
-  return std::ranges::any_of(source.units(), [&](const auto& unit) {
-    return std::ranges::any_of(unit->tree->nodes, is_base);
-  });
-}
-
 }  // namespace
 
 std::string Lowerer::name_for_people(py::handle callable) {
@@ -56,6 +45,7 @@ std::string Lowerer::name_for_people(py::handle callable) {
 
 Operand Lowerer::call_library(const std::string& name, const py::object& callee,
                               Arguments arguments) {
+  if (auto result = call_of_protocol(name, arguments)) return *result;
   if (auto result = call_intrinsic(name, arguments)) return *result;
   if (auto result = call_model(name, callee, arguments)) return *result;
   if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
@@ -211,13 +201,21 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   if (!arguments.names.empty() || given.empty()) return std::nullopt;
   const Operand& first = given.front();
   if (const auto plain = operator_for(name, given.size())) {
-    return plain->op == Op::kGetItem ? get_item(first, given[1])
-                                     : emit(plain->op, given, plain->name);
+    if (plain->op == Op::kGetItem) return get_item(first, given[1]);
+    const bool has_two_sides = plain->op == Op::kBinary || plain->op == Op::kCompare;
+    return has_two_sides ? operate(plain->op, plain->name, first, given[1])
+                         : emit(plain->op, given, plain->name);
   }
   if (name == Operation::kOperatorContains && given.size() == 2)
     return membership("in", given[1], first);
   if (name == Operation::kOperatorAbs && given.size() == 1)
     return emit(Op::kCallLibrary, given, "builtins.abs");
+  // As a value the class is the library's to find.
+  if (name == Operation::kType && given.size() == 1 && class_of(first) && is_job_class(class_of(first)) &&
+      call_site_ != nullptr &&
+      (call_site_->role == "func" || call_site_->parent->kind == Syntax::kAttribute)) {
+    return Operand::live(class_of(first));
+  }
   if (name == Operation::kTypingCast && given.size() == 2) return given[1];
   if (name == Operation::kNext && given.size() == 1 && first.form == Form::kLive &&
       Place::is_counter(first.object)) {
@@ -231,6 +229,11 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
     if (classes && first.form == Form::kConstant) {
       return Operand::constant(py::bool_(py::isinstance(first.object, *classes)));
     }
+    // Not by a metaclass, which may find other instances.
+    if (classes && class_of(first) && Py_IS_TYPE(classes->ptr(), &PyType_Type)) {
+      return Operand::constant(py::bool_(class_of(first).attr("__mro__").contains(*classes)));
+    }
+    if (classes && classes->is(class_of(first))) return Operand::constant(py::bool_(true));
     return emit(Op::kCallLibrary, {first, class_test(given[1])}, name);
   }
   if (name == Operation::kLen && given.size() == 1 && first.form == Form::kTuple) {
@@ -264,53 +267,18 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;
   const auto attribute_name = field->cast<std::string>();
   if (getting && given.size() == 2) return attribute(first, attribute_name, call_site_);
+  if (const auto present = has_attribute(first, attribute_name)) {
+    if (!getting) return present;
+    return choose(
+        *present, [&] { return attribute(first, attribute_name, call_site_); },
+        [&] { return given[2]; });
+  }
   if (first.form != Form::kRecord || attribute_name.starts_with('_') ||
       is_record_method(attribute_name))
     return std::nullopt;
   const bool present = column_of_attribute(program_.schema, attribute_name).has_value();
   if (!getting) return Operand::constant(py::bool_(present));
   return present ? attribute(first, attribute_name, nullptr) : given[2];
-}
-
-// Without its cache a function gives the same results if it is pure, and if no two arguments are
-// equal as keys but differ, as 1 and 1.0 do. CPython keys a lone int apart from those.
-Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
-  const Operand function = Operand::live(callee.attr("__wrapped__"));
-  if (!is_pure_function(function.object, source_, current_run().arguments)) {
-    throw Unsupported{"the cached function " + name_for_people(callee) +
-                      ", which is not plainly pure"};
-  }
-  const auto is_a = [&](const Operand& value, const char* type) {
-    return emit(Op::kCallLibrary, {value, Operand::live(library_object(type))},
-                "builtins.isinstance");
-  };
-  const auto stop = [&] { out_->stop(""); };
-  const bool lone = arguments.positional.size() == 1 && arguments.names.empty();
-  // A lone text is its own key. In a tuple it shares its entry with a subclass's equal one, which
-  // the driver may meet before, in or after the loop.
-  if (!lone && subclasses_str(source_) && !py::bool_(callee.attr("cache_parameters")()["typed"])) {
-    throw Unsupported{"the cached function " + name_for_people(callee) +
-                      ", in a job with a subclass of str; give its cache `typed=True`"};
-  }
-  for (const auto* values : {&arguments.positional, &arguments.values}) {
-    for (const Operand& value : *values) {
-      // A member of an enum may be the same key as its value, or as another enum's member.
-      when(call_helper("is_enum_member", {value}), stop);
-      when(is_a(value, "builtins.str"), {}, [&] {
-        const auto require_none = [&] { when(compare("is", value, Operand::none()), {}, stop); };
-        if (!lone) return require_none();
-        when(is_a(value, "builtins.bool"), stop);
-        when(is_a(value, "builtins.int"), {}, require_none);
-      });
-    }
-  }
-  Operand result = call(function, std::move(arguments));
-  const std::function<void(const Operand&)> require_fixed = [&](const Operand& part) {
-    if (part.form == Form::kTuple) return void(std::ranges::for_each(part.items, require_fixed));
-    call_helper("require_fixed", {part});
-  };
-  require_fixed(result);
-  return result;
 }
 
 // The text is appended to a list, which the driver writes out after the pass.
@@ -403,6 +371,7 @@ Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
 // The job's classes may be values where they are only compared with, or raised.
 Operand Lowerer::class_test(const Operand& classes) {
   if (classes.form == Form::kLive && is_job_class(classes.object)) {
+    if (has_virtual_subclasses(classes.object)) throw Unsupported{"a test for a protocol"};
     return Operand::in(out_->constant(plain_value(classes.object)));
   }
   if (classes.form != Form::kTuple) return Operand::in(reg(classes));

@@ -206,11 +206,16 @@ VariableIndex Lowerer::variable(const Place& place, const std::string& name,
   return index;
 }
 
-// Where all the turns work on one copy of a container, all its steady names must give that copy.
+// A container that has several steady names, as one that the job's objects share does, is one
+// variable.
 Place Lowerer::first_name_of(const Place& place) {
   const auto is_steady = [&](const Place& each) { return !assumptions_.assigned.contains(each); };
-  const py::object object = rest_ != nullptr && is_steady(place) ? place.get() : py::object();
+  const py::object object = is_steady(place) ? place.get() : py::object();
   if (!object || (PyObject_IS_GC(object.ptr()) == 0 && !is_stand_in(object))) return place;
+  if (rest_ == nullptr && (is_stand_in(object) || PyTuple_Check(object.ptr()) ||
+                           PyFrozenSet_Check(object.ptr()))) {
+    return place;
+  }
   for (const Place& other : result_.places) {
     if (other == place) break;
     if (!is_steady(other) || !other.get().is(object)) continue;
@@ -228,7 +233,8 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
     const bool is_option = frame != nullptr && Models::get().holds(*frame->function) &&
                            (object.is_none() || PyBool_Check(object.ptr()));
     const bool is_instance = is_job_class(py::type::handle_of(object)) || is_namespace(object);
-    const bool is_live = is_code(object) || is_output(object) || PyCode_Check(object.ptr());
+    const bool is_live = is_code(object) || is_output(object) || PyCode_Check(object.ptr()) ||
+                         is_logger(object) || object.ptr() == Py_NotImplemented;
     if (is_option || is_instance || is_live) settled_.insert(place);
     if (is_option) return Operand::constant(object);
     if (is_live) return Operand::live(object);
@@ -311,6 +317,8 @@ Register Lowerer::reg(const Operand& operand) {
     case Form::kLive:
       if (is_job_class(operand.object)) throw Unsupported{"a class used as a value"};
       if (operand.is_fresh) return sort_key(operand);
+      if (operating_ && operand.object.ptr() == Py_NotImplemented)
+        throw Unsupported{"NotImplemented used as a value"};
       [[fallthrough]];
     case Form::kConstant:
       break;

@@ -61,6 +61,12 @@ bool has_own(py::handle instance, const std::string& name) {
          py::hasattr(instance, name.c_str());
 }
 
+// Whether an instance that lacks the attribute finds at most a literal, and just stores one.
+bool may_be_born(py::handle type, const std::string& name) {
+  const auto member = find_member(type, name);
+  return has_dict(type) && !is_special(name) && (!member || is_literal(member->value));
+}
+
 bool is_frozen(py::handle type) {
   return kind_of_class(type) == ClassKind::kDataclass && outline_of(type).frozen;
 }
@@ -111,7 +117,7 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
     if (name == "__class__") return Operand::live(value.object);
     if (has_member_attribute(value.object, name)) return enum_attribute(value, name);
     if (names_enum_member(value.object, name)) return enum_member(value.object[name.c_str()]);
-    if (!member || !is_job_class(member->owner) || !needs_class(*member)) return plain(value);
+    if (!member || !is_of_class(*member, name)) return plain(value);
     if (!is_property(member->value)) {
       if (assumptions_.hidden.contains({value.object.ptr(), name}))
         throw Unsupported{name + ", which both a class and its instances may have"};
@@ -122,7 +128,18 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
   return dispatch(object, name, site, typed, plain);
 }
 
+// Whether an instance without the attribute needs more than Class::constants to find it.
+bool Lowerer::is_of_class(const Member& member, const std::string& name) const {
+  return is_job_class(member.owner) &&
+         (needs_class(member) ||
+          assumptions_.assigned.contains(Place::attribute(member.owner, name)));
+}
+
 Operand Lowerer::live_attribute(const py::object& object, const std::string& name) {
+  if (is_logger(object)) {
+    py::object method = py::getattr(object, name.c_str(), py::none());
+    if (PyMethod_Check(method.ptr())) return Operand::live(std::move(method));
+  }
   if (is_output(object) && name.starts_with("write")) {
     py::object method = py::getattr(object, name.c_str(), py::none());
     if (py::getattr(method, "__self__", py::none()).is(object)) return Operand::live(method);
@@ -167,11 +184,65 @@ Operand Lowerer::instance_attribute(const Operand& object, const std::string& na
   if (!(member && comes_before_own(member->value)) && has_own(object.object, name)) {
     return read_place(Place::attribute(object.object, name), object.names.front() + "." + name);
   }
+  if (may_be_born(type, name) &&
+      (!member || assumptions_.assigned.contains(Place::attribute(object.object, name)))) {
+    return new_attribute(object, name);
+  }
   if (member && is_job_class(member->owner) &&
       !Py_IS_TYPE(member->value.ptr(), &PyMemberDescr_Type)) {
     return bind_member(*member, name, object, type);
   }
   return emit(Op::kGetAttribute, {object}, name);
+}
+
+// One that the instance lacks at the loop's entry: see births.h.
+Operand Lowerer::new_attribute(const Operand& object, const std::string& name) {
+  const Place place = Place::attribute(object.object, name);
+  const auto member = find_member(class_of(object), name);
+  if (member && is_of_class(*member, name)) {
+    unusable_ = "the loop assigns " + name + " both in a class and in its instance";
+  }
+  Operand value;
+  const auto read = [&] { value = read_place(place, object.names.front() + "." + name); };
+  member ? read() : stop_on("builtins.NameError", read);
+  return value;
+}
+
+// None unless the object's attributes are variables, and no code runs to find this one.
+std::optional<Operand> Lowerer::has_attribute(const Operand& object, const std::string& name) {
+  if (object.form != Form::kInstance) return std::nullopt;
+  const auto member = find_member(class_of(object), name);
+  if (member && Py_TYPE(member->value.ptr())->tp_descr_get != nullptr &&
+      !PyFunction_Check(member->value.ptr())) {
+    return std::nullopt;
+  }
+  if (member || has_own(object.object, name)) return Operand::constant(py::bool_(true));
+  const Place place = Place::attribute(object.object, name);
+  if (!assumptions_.assigned.contains(place)) {
+    settled_.insert(place);
+    return Operand::constant(py::bool_(false));
+  }
+  const VariableIndex index = variable(place, object.names.front() + "." + name, nullptr);
+  return Operand::in(out_->value({.op = Op::kIsBound, .index = index}));
+}
+
+// A number or the like that a class or a function holds already, as a count of its uses.
+void Lowerer::set_shared_attribute(const py::object& owner, const std::string& name,
+                                   const Operand& value) {
+  const bool is_function = PyFunction_Check(owner.ptr());
+  const bool is_class = is_job_class(owner) && kind_of_class(owner) != ClassKind::kEnum &&
+                        kind_of_class(owner) != ClassKind::kException &&
+                        !is_job_class(py::type::handle_of(owner));
+  if (!(is_function || is_class) || is_special(name) || !owner.attr("__dict__").contains(name) ||
+      (is_class && (function_ != program_.body || find_member(owner, name)->is_field ||
+                    !is_literal(find_member(owner, name)->value)))) {
+    throw Unsupported{"an assignment to a class or module"};
+  }
+  if (is_class) call_helper("require_scalar", {value});  // A function would become a method.
+  const Place place =
+      is_class ? Place::attribute(owner, name) : Place::in_dict(owner.attr("__dict__"), name);
+  outdated_ = outdated_ || !assumptions_.assigned.contains(place);
+  write_place(place, name_for_people(owner) + "." + name, value);
 }
 
 // What `member` of class `type` is when it is looked up on `self`.
@@ -190,14 +261,18 @@ Operand Lowerer::bind_member(const Member& member, const std::string& name, cons
     const Scoped site(call_site_, definition(Operand::live(value.attr("fget"))));
     return call(bound(self, value.attr("fget")), {});
   }
-  if (Py_TYPE(value.ptr())->tp_descr_get != nullptr) throw Unsupported{"the descriptor " + name};
+  if (Py_TYPE(value.ptr())->tp_descr_get != nullptr) {
+    // It gives the instance an attribute of its own.
+    const bool is_cached = library_name(py::type::handle_of(value)) == "functools.cached_property";
+    throw Unsupported{"the descriptor " + name, is_cached && self.form == Form::kInstance};
+  }
   return read_place(Place::attribute(member.owner, name),
                     name_for_people(member.owner) + "." + name);
 }
 
 void Lowerer::set_attribute(const Operand& object, const std::string& name, const Operand& value,
                             const Node* site) {
-  if (object.form == Form::kLive) throw Unsupported{"an assignment to a class or module"};
+  if (object.form == Form::kLive) return set_shared_attribute(object.object, name, value);
   set_attributes_.insert(name);
   if (function_ != program_.body && assumptions_.set_unseen.insert(name).second)
     outdated_ = outdated_ || called_late_.contains(name);
@@ -207,7 +282,7 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
   };
   const auto typed = [&](const Operand& target) {
     const bool exploded = target.form == Form::kInstance;
-    const py::object type = exploded ? py::type::of(target.object) : target.object;
+    const py::object type = class_of(target);
     const auto member = find_member(type, name);
     if (member && is_property(member->value) && !member->value.attr("fset").is_none()) {
       return call(Operand::live(member->value.attr("fset")), {{target, value}});
@@ -216,8 +291,17 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
     if (is_frozen(type) || !takes_attribute(type, name)) {
       throw Unsupported{"an assignment to " + name};
     }
-    if (!exploded || !has_own(target.object, name)) return plain(target);
-    write_place(Place::attribute(target.object, name), target.names.front() + "." + name, value);
+    if (!exploded) return plain(target);
+    const Place place = Place::attribute(target.object, name);
+    if (!has_own(target.object, name)) {
+      if (!may_be_born(type, name) || function_ != program_.body ||
+          (member && is_of_class(*member, name))) {
+        return plain(target);
+      }
+      outdated_ = outdated_ || !assumptions_.assigned.contains(place);
+      note_birth(place);
+    }
+    write_place(place, target.names.front() + "." + name, value);
     return Operand::none();
   };
   object.form == Form::kInstance ? typed(object) : dispatch(object, name + "=", site, typed, plain);
@@ -237,18 +321,26 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
   if (found == assumptions_.receivers.end()) return otherwise(receiver);
 
   const auto& [types, rest] = found->second;
-  if (rest.none && !rest.other) {
+  // None has a truth, a text and equality too.
+  const bool serves_none =
+      among(member, {"__bool__", "__len__", "__eq__", "__ne__", "__str__", "__repr__"});
+  if (rest.none && !rest.other && !serves_none) {
     when(compare("is", receiver, Operand::none()), [&] { out_->stop(""); });
   }
   const std::function<Operand(size_t)> from = [&](size_t i) {
-    if (i == types.size()) return otherwise(receiver);
+    // In a register of its own, so that the next question about it leaves these classes out.
+    if (i == types.size())
+      return otherwise(is_special(member) ? emit(Op::kMove, {receiver}) : receiver);
     const auto as_this = [&] { return typed(Operand::in(receiver.reg, types[i])); };
     if (i + 1 == types.size() && !rest.other) return as_this();
     const Operand type = emit(Op::kCallLibrary, {receiver}, "builtins.type");
     return choose(compare("is", type, class_test(Operand::live(types[i]))), as_this,
                   [&] { return from(i + 1); });
   };
-  return from(0);
+  if (!rest.none || rest.other || !serves_none) return from(0);
+  return choose(
+      compare("is", receiver, Operand::none()), [&] { return otherwise(Operand::none()); },
+      [&] { return from(0); });
 }
 
 // Goes through all the attributes that instances have at the loop's entry, or may be given in it.
@@ -291,18 +383,32 @@ void Lowerer::check_hidden_members(ClassFlow& flow) {
   }
 }
 
-Operand Lowerer::super_member(const std::string& name) {
-  const py::object& method = here_->callable;
-  const Signature signature = signature_of(*here_->function);
-  if (!method || signature.positional == 0) throw Unsupported{"super() here"};
-  const py::object cells = method.attr("__code__").attr("co_freevars");
-  if (!cells.contains("__class__")) throw Unsupported{"super() here"};
-  const py::object owner =
-      method.attr("__closure__")[cells.attr("index")("__class__")].attr("cell_contents");
-  const Operand self = read_name(signature.names.front());
-  const py::object type = self.form == Form::kInstance ? py::type::of(self.object) : self.object;
-  const auto member =
-      self.form != Form::kLive && type ? find_member(type, name, owner) : std::nullopt;
+Operand Lowerer::super_member(const Node& call, const std::string& name) {
+  const auto refused = [] { return Unsupported{"super() here"}; };
+  const Nodes given = call.list("args");
+  py::object owner;
+  Operand self;
+  if (given.empty()) {
+    const py::object& method = here_->callable;
+    const Signature signature = signature_of(*here_->function);
+    if (!method || signature.positional == 0) throw refused();
+    const py::object cells = method.attr("__code__").attr("co_freevars");
+    if (!cells.contains("__class__")) throw refused();
+    owner = method.attr("__closure__")[cells.attr("index")("__class__")].attr("cell_contents");
+    self = read_name(signature.names.front());
+  } else {
+    if (given.size() != 2 || read_name("super").object.ptr() != reinterpret_cast<PyObject*>(&PySuper_Type))
+      throw refused();
+    const Operand after = expression(*given[0]);
+    if (after.form != Form::kLive) throw refused();
+    owner = after.object;
+    self = expression(*given[1]);
+  }
+  // In a class method it is the class.
+  const bool is_class = self.form == Form::kLive && is_job_class(self.object);
+  const py::object type = is_class ? self.object : class_of(self);
+  const auto member = type ? find_member(type, name, owner) : std::nullopt;
+  if (is_class && (!member || !Py_IS_TYPE(member->value.ptr(), &PyClassMethod_Type))) throw refused();
   if (member && member->owner.ptr() == reinterpret_cast<PyObject*>(&PyBaseObject_Type) &&
       name == "__init__") {
     return Operand::live(Models::get().helper("do_nothing"));
@@ -460,7 +566,7 @@ uint32_t Lowerer::class_index(py::handle type) {
   return index;
 }
 
-// Other methods are inlined where they are called, but these run unseen, behind operators.
+// Methods are inlined where they are called. But special ones may also run unseen (asking.h).
 void Lowerer::add_members(uint32_t index) {
   const py::object type = result_.definitions.classes[index];
   if (kind_of_class(type) == ClassKind::kEnum) {
@@ -474,6 +580,9 @@ void Lowerer::add_members(uint32_t index) {
     }
   }
   const bool is_enum = kind_of_class(type) == ClassKind::kEnum;
+  // The analysis does not follow an exception.
+  const bool is_asked =
+      assumptions_.asked.contains(type.ptr()) || kind_of_class(type) == ClassKind::kException;
   // An enum's own dir() hides its methods.
   for (py::handle key :
        library_object("builtins.sorted")(library_object("builtins.type").attr("__dir__")(type))) {
@@ -485,12 +594,12 @@ void Lowerer::add_members(uint32_t index) {
         py::hasattr(type, "__getitem__")) {
       program_.classes[index].methods[name] = stopping_function(name);  // dict() looks for it.
     } else if (!is_special(name)) {
-      if (is_literal(member->value) && !name.starts_with("_field")) {
+      if (is_literal(member->value) && !name.starts_with("_field") && !is_of_class(*member, name)) {
         program_.classes[index].constants[name] = to_value(member->value, result_.definitions);
       }
-    } else if (definition(Operand::live(member->value)) != nullptr && name != "__init__" &&
-               name != "__post_init__") {
+    } else if (is_asked && is_hook(name) && definition(Operand::live(member->value)) != nullptr) {
       try {
+        if (is_copy_hook(name)) throw Unsupported{"a hook on copying"};
         const Node& method = *definition(Operand::live(member->value));
         // Python passes these more arguments or fewer, as it is asked.
         const bool is_given_all =

@@ -6,20 +6,114 @@
 
 namespace chunkwise {
 
+// The one way to a special method. `use` is given the method and the receiver, for each class that
+// the receiver may be of, that has the method, and that is `usable`. All else goes to `otherwise`.
+Operand Lowerer::with_method(const Operand& receiver, const std::string& name, const Usable& usable,
+                             const std::function<Operand(const Operand&, const Operand&)>& use,
+                             const Typed& otherwise) {
+  const auto typed = [&](const Operand& object) {
+    const auto member = find_member(class_of(object), name);
+    const Operand method = member ? Operand::live(member->value) : Operand::none();
+    const bool has_it = definition(method) != nullptr && (!usable || usable(class_of(object)));
+    return has_it ? use(method, object) : otherwise(object);
+  };
+  if (receiver.form == Form::kInstance) return typed(receiver);
+  return dispatch(receiver, name, nullptr, typed, otherwise);
+}
+
 // Inlines the receiver's special method, where it has one. `finish` is given what that returns.
 Operand Lowerer::special_method(const Operand& receiver, const std::string& name,
                                 const std::vector<Operand>& rest, const Typed& finish,
                                 const Typed& otherwise) {
-  const auto typed = [&](const Operand& object) {
-    const bool exploded = object.form == Form::kInstance;
-    const auto member = find_member(exploded ? py::type::of(object.object) : object.object, name);
-    if (!member || definition(Operand::live(member->value)) == nullptr) return otherwise(object);
+  const auto inlined = [&](const Operand& method, const Operand& self) {
     Arguments arguments{rest};
-    arguments.prepend(object);
-    return finish(call_function(Operand::live(member->value), std::move(arguments)));
+    arguments.prepend(self);
+    return finish(call_function(method, std::move(arguments)));
   };
-  if (receiver.form == Form::kInstance) return typed(receiver);
-  return dispatch(receiver, name, nullptr, typed, otherwise);
+  return with_method(receiver, name, {}, inlined, otherwise);
+}
+
+// Python raises, or converts, if a special method returns anything else.
+Operand Lowerer::checked_as(const Operand& result, const char* type) {
+  const Operand wanted = Operand::live(library_object(type));
+  require(*call_intrinsic("builtins.isinstance", {{result, wanted}}), {Op::kStop});
+  if (std::string_view(type) != "builtins.bool")
+    when(call_helper("is_subclassed", {result}), [&] { out_->stop(""); });
+  return result;
+}
+
+// An operand that is as true as `value`, and that asks none of the job's objects.
+Operand Lowerer::truth(const Operand& value) {
+  const auto known = [](bool is_true) { return Operand::constant(py::bool_(is_true)); };
+  if (value.form == Form::kTuple) return known(!value.items.empty());
+  if (value.form == Form::kContainer) return known(py::len(value.object) > 0);
+  if (value.form == Form::kRecord || value.form == Form::kClosure || value.form == Form::kBound ||
+      (value.form == Form::kLive && !PyType_Check(value.object.ptr()))) {
+    return known(true);
+  }
+  if (value.form == Form::kInstance && !find_member(class_of(value), "__bool__") &&
+      !find_member(class_of(value), "__len__")) {
+    return known(true);
+  }
+  if (function_ != program_.body) return value;
+  // Where the paths meet, each gives a bool.
+  const auto as_bool = [&](const Operand& plain) {
+    if (plain.form == Form::kConstant) return known(py::bool_(plain.object));
+    return plain.reg == value.reg ? plain : emit(Op::kUnary, {plain}, "bool");
+  };
+  const auto by_length = [&](const Operand& object) {
+    return with_method(
+        object, "__len__", [](py::handle type) { return !find_member(type, "__bool__"); },
+        [&](const Operand&, const Operand& self) { return emit(Op::kUnary, {length(self)}, "bool"); },
+        as_bool);
+  };
+  return special_method(
+      value, "__bool__", {},
+      [&](const Operand& result) { return checked_as(result, "builtins.bool"); }, by_length);
+}
+
+// `conversion` is "s", "r", or empty for format() without a specification.
+Operand Lowerer::as_text(const Operand& value, const std::string& conversion, const Typed& otherwise) {
+  if (function_ != program_.body) return otherwise(value);
+  const auto by = [&](const Operand& object, const std::string& name, const Typed& rest) {
+    const auto usable = [&](py::handle type) {
+      const auto is_default = [&](const char* hook) {
+        return find_member(type, hook)->owner.is(library_object("builtins.object"));
+      };
+      return (!conversion.empty() || is_default("__format__")) &&
+             (conversion == "r" || name == "__str__" || is_default("__str__"));
+    };
+    const auto inlined = [&](const Operand& method, const Operand& self) {
+      return checked_as(call_function(method, {{self}}), "builtins.str");
+    };
+    return with_method(object, name, usable, inlined, rest);
+  };
+  const Typed by_repr = [&](const Operand& object) { return by(object, "__repr__", otherwise); };
+  return conversion == "r" ? by_repr(value) : by(value, "__str__", by_repr);
+}
+
+// The library's functions that ask their first argument. One that goes through it is given the
+// object's iterator, and is then called as usual.
+std::optional<Operand> Lowerer::call_of_protocol(const std::string& name, Arguments& arguments) {
+  static const Names walkers = {"builtins.all",    "builtins.any",       "builtins.enumerate",
+                                "builtins.iter",   "builtins.list",      "builtins.max",
+                                "builtins.min",    "builtins.set",       "builtins.sorted",
+                                "builtins.sum",    "builtins.tuple",     "math.fsum",
+                                "statistics.mean", "statistics.median"};
+  if (arguments.positional.size() != 1) return std::nullopt;
+  Operand& first = arguments.positional.front();
+  if (first.form != Form::kRegister && first.form != Form::kInstance) return std::nullopt;
+  if (walkers.contains(name)) first = own_iterator(first, std::identity());
+  if (!arguments.names.empty()) return std::nullopt;
+  const auto plain = [&](const Operand& value) { return emit(Op::kCallLibrary, {value}, name); };
+  if (name == Operation::kBool) return plain(truth(first));
+  if (name == Operation::kStr) return as_text(first, "s", plain);
+  if (name == Operation::kRepr) return as_text(first, "r", plain);
+  if (name == Operation::kAbs) return special_method(first, "__abs__", {}, std::identity(), plain);
+  if (name != Operation::kFloat || function_ != program_.body) return std::nullopt;
+  return special_method(
+      first, "__float__", {},
+      [&](const Operand& result) { return checked_as(result, "builtins.float"); }, plain);
 }
 
 // What the job's `__iter__` returns. Anything that lacks one goes to `otherwise`.
@@ -32,12 +126,15 @@ Operand Lowerer::own_iterator(const Operand& iterable, const Typed& otherwise) {
 }
 
 Operand Lowerer::length(const Operand& container) {
+  const auto plain = [&](const Operand& value) {
+    return Operand{.reg = emit(Op::kCallLibrary, {value}, "builtins.len").reg, .is_length = true};
+  };
   // The check of the result may stop, which only the loop's body can.
-  if (function_ != program_.body) return emit(Op::kCallLibrary, {container}, "builtins.len");
-  return special_method(
-      container, "__len__", {},
-      [&](const Operand& result) { return call_helper("checked_length", {result}); },
-      [&](const Operand& plain) { return emit(Op::kCallLibrary, {plain}, "builtins.len"); });
+  if (function_ != program_.body) return plain(container);
+  const auto checked = [&](const Operand& result) {
+    return result.is_length ? result : call_helper("checked_length", {result});
+  };
+  return special_method(container, "__len__", {}, checked, plain);
 }
 
 Operand Lowerer::membership(const std::string& relation, const Operand& item,
@@ -69,12 +166,15 @@ Operand Lowerer::enum_member(py::handle member) {
 
 // The class itself is called only for a value that it may lack.
 Operand Lowerer::enum_by_value(const py::object& type, const Operand& value) {
+  plain_value(type);
+  if (is_flags(type)) combine_flags(type);
   const Operand members = read_object(type.attr("_value2member_map_"), name_for_people(type));
   Operand found;
   stop_on("builtins.TypeError", [&] { found = emit(Op::kCallMethod, {members, value}, "get"); });
-  if (has_own_missing(type)) {
-    when(compare("is", found, Operand::none()),
-         [&] { out_->stop("pieces cannot run " + name_for_people(type) + "._missing_"); });
+  if (has_own_missing(type) || is_flags(type)) {
+    when(compare("is", found, Operand::none()), [&] {
+      out_->stop(is_flags(type) ? "" : "pieces cannot run " + name_for_people(type) + "._missing_");
+    });
     return Operand::in(found.reg, type);
   }
   const Operand member = choose(

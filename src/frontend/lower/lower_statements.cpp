@@ -45,6 +45,10 @@ void Lowerer::statements(Nodes block) {
       if (++statements_ > kMaxStatements) throw Unsupported{"so much code, once calls are inlined"};
       out_->atomically([&] { statement(*node); });
     } catch (const Unsupported& unsupported) {
+      if (unsupported.is_first_use && function_ == program_.body) {
+        stops_for_code_ = stops_for_first_use_ = true;
+        return out_->stop("");
+      }
       out_->stop(fmt::format("line {}: pieces cannot run {}", line_.line, unsupported.what));
     }
   }
@@ -90,7 +94,7 @@ void Lowerer::statement(const Node& node) {
     case Syntax::kTry:
       return try_statement(node);
     case Syntax::kWith:
-      return with_statement(node);
+      return with_statement(node, node.list("items"));
     case Syntax::kMatch:
       return match_statement(node);
     case Syntax::kBreak:
@@ -98,7 +102,7 @@ void Lowerer::statement(const Node& node) {
     case Syntax::kContinue:
       return out_->jump(here_->loops.back().again);
     case Syntax::kReturn:
-      return here_->on_return ? here_->on_return(value_or_none(node)) : return_in_driver(node);
+      return here_->on_return ? return_value(node.child("value")) : return_in_driver(node);
     case Syntax::kRaise:
       return raise({node.child("exc"), node.child("cause")}, [&] {
         if (node.child("exc") == nullptr) {
@@ -139,6 +143,18 @@ void Lowerer::statement(const Node& node) {
     default:
       throw Unsupported{"this kind of statement"};
   }
+}
+
+void Lowerer::return_value(const Node* value) {
+  if (value != nullptr && value->kind == Syntax::kIfExp && here_->on_decline) {
+    return when(
+        condition(value->at("test")), [&] { return_value(value->child("body")); },
+        [&] { return_value(value->child("orelse")); });
+  }
+  const Operand result = value != nullptr ? expression(*value) : Operand::none();
+  if (here_->on_decline && result.form == Form::kLive && result.object.ptr() == Py_NotImplemented)
+    return out_->jump(*here_->on_decline);
+  here_->on_return(result);
 }
 
 // The driver works out the value. The stop is preceded by reads of this turn's locals that it will
@@ -242,7 +258,9 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, uint32_t count) {
 void Lowerer::augmented_assignment(const Node& node) {
   const Node& target = node.at("target");
   const auto combined = [&](const Operand& before) {
-    return emit(Op::kInPlace, {before, expression(node.at("value"))}, symbol_of(node.word("op")));
+    const Operand operand = expression(node.at("value"));
+    const Scoped site(call_site_, &node);
+    return operate(Op::kInPlace, symbol_of(node.word("op")), before, operand);
   };
   if (target.kind == Syntax::kName) {
     cover(target);
@@ -266,7 +284,11 @@ void Lowerer::delete_target(const Node& target) {
   if (target.kind != Syntax::kSubscript) throw Unsupported{"this kind of del"};
   const Operand container = expression(target.at("value"));
   const Operand index = expression(target.at("slice"));
-  out_->effect({.op = Op::kDeleteItem, .arguments = regs({container, index})});
+  const Scoped site(call_site_, &target);
+  special_method(container, "__delitem__", {index}, std::identity(), [&](const Operand& plain) {
+    out_->effect({.op = Op::kDeleteItem, .arguments = regs({plain, index})});
+    return Operand::none();
+  });
 }
 
 // The driver imports a module the first time; that is one stop.

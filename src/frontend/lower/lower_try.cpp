@@ -1,4 +1,4 @@
-// The try statement, and `with suppress(...)`.
+// The try statement, and the with statement.
 #include "cpython/objects.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/liveness.h"
@@ -66,20 +66,38 @@ void Lowerer::try_except(const Node& node) {
   });
 }
 
-void Lowerer::with_statement(const Node& node) {
-  const Node& item = node.at("items");
-  const Node& manager = item.at("context_expr");
-  const bool is_plain = node.list("items").size() == 1 && item.child("optional_vars") == nullptr &&
-                        manager.kind == Syntax::kCall;
-  const Operand callee = is_plain ? expression(manager.at("func")) : Operand();
-  if (callee.form != Form::kLive || library_name(callee.object) != "contextlib.suppress" ||
-      !manager.list("keywords").empty() || manager.list("args").empty()) {
-    throw Unsupported{"a with statement"};
+// The driver runs a record whose exception would reach one of the job's own context managers.
+void Lowerer::with_statement(const Node& node, Nodes items) {
+  if (items.empty()) return statements(node.list("body"));
+  const auto body = [&] { with_statement(node, items.subspan(1)); };
+  const Node& manager = items.front()->at("context_expr");
+  const Node* const target = items.front()->child("optional_vars");
+  const bool may_suppress = manager.kind == Syntax::kCall && target == nullptr &&
+                            last_name(manager.at("func")) == "suppress";
+  const Operand callee = may_suppress ? expression(manager.at("func")) : Operand();
+  if (callee.form == Form::kLive && library_name(callee.object) == "contextlib.suppress" &&
+      manager.list("keywords").empty() && !manager.list("args").empty()) {
+    assumptions_.catches = true;
+    return out_->try_except(exception_classes(arguments_of(manager, {}).positional), body,
+                            [](Register) {});
   }
-  assumptions_.catches = true;
-  out_->try_except(
-      exception_classes(arguments_of(manager, {}).positional),
-      [&] { statements(node.list("body")); }, [](Register) {});
+  const auto refuse = [](const Operand&) -> Operand { throw Unsupported{"this with statement"}; };
+  if (may_suppress || function_ != program_.body) refuse({});
+  const Operand object = expression(manager);
+  const Scoped site(call_site_, &manager);
+  const auto managed = [&](const Operand& exit, const Operand& self) {
+    const Operand entered = special_method(self, "__enter__", {}, std::identity(), refuse);
+    const auto guarded = [&] {
+      stop_on("builtins.BaseException", [&] {
+        if (target != nullptr) assign(*target, entered);
+        body();
+      });
+    };
+    const Operand none = Operand::none();
+    out_->try_finally(guarded, [&] { call_function(exit, {{self, none, none, none}}); });
+    return none;
+  };
+  with_method(object, "__exit__", {}, managed, refuse);
 }
 
 // `error` is known to match one of `handlers`.

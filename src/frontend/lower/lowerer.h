@@ -27,6 +27,8 @@ struct Assumptions {
   std::set<std::pair<PyObject*, std::string>> hidden;
   // Names such as `update` that some instance in the loop has as an attribute of its own.
   Names stored_methods;
+  std::set<PyObject*> asked;   // Classes whose special methods may run without being inlined.
+  std::set<PyObject*> cached;  // Functions that their caches might make give other results.
   Names set_unseen;            // Attributes that are assigned by code that is not inlined.
   bool has_operators = false;  // Some class has a special method.
   bool catches = false;        // Some try statement may be around a function that is not inlined.
@@ -44,6 +46,8 @@ struct Assumptions {
   Names members;            // The names in those paths.
 };
 
+bool is_logger(py::handle object);  // One that has only the library's code.
+
 class Lowerer {
  public:
   Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
@@ -58,6 +62,7 @@ class Lowerer {
   using Captures = std::vector<std::pair<std::string, Operand>>;
   using Caller = std::function<Operand(Arguments)>;
   using Typed = std::function<Operand(const Operand&)>;
+  using Usable = std::function<bool(py::handle type)>;
 
   struct VariableOrigin {
     const Activation* frame = nullptr;  // Set if it is a local of a frame of the nest.
@@ -72,6 +77,15 @@ class Lowerer {
     FunctionIndex function = 0;
     Register receiver = kNoRegister;
     std::string member;
+  };
+
+  // An argument of a cached function, with its place in the cache's keys; or, at SIZE_MAX, its result.
+  struct CacheKey {
+    py::object cache;
+    size_t position = 0;
+    bool is_lone = false;
+    FunctionIndex function = 0;
+    Register value = kNoRegister;
   };
 
   // Code that runs earlier than CPython would run it, as the labels of blocks.
@@ -91,6 +105,7 @@ class Lowerer {
   SourceLine line_of(const Node& node);
   void check_assumptions();
   void check_receivers();
+  void check_questions(ClassFlow& flow);
   bool may_be_out_of_step(size_t last_inner) const;
   bool changes_outer_object(size_t last_inner) const;
 
@@ -151,6 +166,7 @@ class Lowerer {
   void for_statement(const Node& node);
   void loop_body(const Node& node, Activation::Loop exits);
 
+  void return_value(const Node* value);
   void return_in_driver(const Node& node);
   void raise(std::initializer_list<const Node*> details,
              const std::function<Register()>& exception);
@@ -161,7 +177,7 @@ class Lowerer {
   void stop_on(const char* error, const Body& body);
   void try_statement(const Node& node);
   void try_except(const Node& node);
-  void with_statement(const Node& node);
+  void with_statement(const Node& node, Nodes items);
   void handle(Nodes handlers, Register error);
   std::vector<Register> exception_classes(const Node& handler);
   std::vector<Register> exception_classes(const std::vector<Operand>& types);
@@ -187,6 +203,17 @@ class Lowerer {
   Operand call_output(const py::object& output, const py::object& method,
                       const Arguments& arguments);
   void check_outputs();
+
+  // births.cpp
+  void note_birth(const Place& attribute);
+
+  // lower_logs.cpp
+  bool is_enabled(const py::object& logger, const py::object& level);
+  std::optional<Operand> call_of_logging(const py::object& callee, const Arguments& arguments);
+
+  // lower_caches.cpp
+  Operand call_cached(const py::object& callee, Arguments arguments);
+  void check_caches();
 
   // lower_settings.cpp
   void read_settings_directly();
@@ -239,7 +266,8 @@ class Lowerer {
                               Arguments arguments);
   Operand emit_call(Op op, const std::string& name, const Arguments& arguments);
   Operand call_helper(const char* model, std::vector<Operand> arguments);
-  Operand call_function(const Operand& function, Arguments arguments);
+  Operand call_function(const Operand& function, Arguments arguments,
+                        std::optional<Jump> on_decline = {});
   Activation& activate(const Operand& function, const std::vector<Operand>& values, size_t first);
   std::vector<Operand> bind(const Operand& function, Arguments arguments);
   Operand default_of(const Operand& function, const std::string& parameter);
@@ -271,7 +299,19 @@ class Lowerer {
   std::optional<std::pair<size_t, size_t>> arity_of(const Operand& callee) const;
   Operand with_arguments(const Node& call, const Operand& callee, const Caller& caller);
 
+  // lower_operators.cpp
+  Operand operate(Op op, const std::string& symbol, const Operand& left, const Operand& right);
+  Operand operate(const std::string& symbol, const Operand& operand);
+  Operand ask_operand(const Operand& method, const Operand& self, const Operand& other);
+
   // lower_protocols.cpp
+  Operand with_method(const Operand& receiver, const std::string& name, const Usable& usable,
+                      const std::function<Operand(const Operand&, const Operand&)>& use,
+                      const Typed& otherwise);
+  Operand checked_as(const Operand& result, const char* type);
+  Operand truth(const Operand& value);
+  Operand as_text(const Operand& value, const std::string& conversion, const Typed& otherwise);
+  std::optional<Operand> call_of_protocol(const std::string& name, Arguments& arguments);
   Operand special_method(const Operand& receiver, const std::string& name,
                          const std::vector<Operand>& rest, const Typed& finish,
                          const Typed& otherwise);
@@ -300,7 +340,6 @@ class Lowerer {
   bool is_better_inlined(const std::string& name);
   std::optional<Operand> call_with_star(const Operand& callee, const Node& call);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
-  Operand call_cached(const py::object& callee, Arguments arguments);
   Operand of_dataclass(Operand object, const Typed& use);
 
   Operand print(const Arguments& arguments);
@@ -327,6 +366,10 @@ class Lowerer {
   Operand attribute(const Operand& object, const std::string& name, const Node* site);
   Operand live_attribute(const py::object& object, const std::string& name);
   Operand instance_attribute(const Operand& object, const std::string& name);
+  Operand new_attribute(const Operand& object, const std::string& name);
+  std::optional<Operand> has_attribute(const Operand& object, const std::string& name);
+  void set_shared_attribute(const py::object& owner, const std::string& name, const Operand& value);
+  bool is_of_class(const Member& member, const std::string& name) const;
   Operand bind_member(const Member& member, const std::string& name, const Operand& self,
                       const py::object& type);
   void set_attribute(const Operand& object, const std::string& name, const Operand& value,
@@ -334,7 +377,7 @@ class Lowerer {
   Operand dispatch(const Operand& receiver, const std::string& member, const Node* site,
                    const Typed& typed, const Typed& otherwise);
   void check_hidden_members(ClassFlow& flow);
-  Operand super_member(const std::string& name);
+  Operand super_member(const Node& call, const std::string& name);
   Operand construct(const py::object& type, Arguments arguments);
   Operand construct_from_fields(const py::object& type, Arguments arguments);
   Operand replace_fields(const Operand& object, Arguments changes);
@@ -360,6 +403,7 @@ class Lowerer {
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
+  std::vector<CacheKey> cache_keys_;
   // The members of classes that were taken to be what any instance gives for their names.
   std::set<std::pair<PyObject*, std::string>> unhidden_;
   std::multiset<std::string> set_attributes_;  // One for each assignment so far.
@@ -377,6 +421,7 @@ class Lowerer {
   bool lets_errors_out_ = false;   // Of a function, taking it that none of its callers catches.
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
+  bool stops_for_first_use_ = false;
   bool stops_for_code_ = false;     // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.
@@ -387,6 +432,7 @@ class Lowerer {
   std::deque<Activation> activations_;
   std::vector<const Activation*> inlining_;
   bool any_dict_is_table_ = false;
+  bool operating_ = false;  // Inside an inlined method of an operator.
   size_t level_ = 0;
   Activation* here_ = nullptr;
   const Node* call_site_ = nullptr;

@@ -20,6 +20,7 @@ struct Activation;
 // The statement being lowered becomes a kStop. `what` completes "pieces cannot run ...".
 struct Unsupported {
   std::string what;
+  bool is_first_use = false;  // Once the driver has run it, it can be lowered.
 };
 
 enum class Form : uint8_t {
@@ -48,6 +49,7 @@ struct Operand {
   Activation* activation = nullptr;
   std::vector<std::string> keys;  // kRegister: the texts that its dict was made with as keys.
   bool is_iterator = false;       // kRegister: iter() made it.
+  bool is_length = false;         // kRegister: len() gave it.
   bool is_fresh = false;          // kLive: a getter that the loop makes anew each time.
 
   void add_keys(const std::vector<std::string>& more) {
@@ -70,6 +72,12 @@ struct Operand {
     return {.form = Form::kTuple, .items = std::move(items)};
   }
 };
+
+// The job's class that the operand is known to be an instance of; else null.
+inline py::object class_of(const Operand& operand) {
+  if (operand.form == Form::kInstance) return py::type::of(operand.object);
+  return operand.form == Form::kRegister ? operand.object : py::object();
+}
 
 struct Arguments {
   std::vector<Operand> positional;
@@ -122,6 +130,8 @@ struct Activation {
   std::vector<Register> handling;  // The exceptions of the enclosing except clauses.
   std::function<void(const Operand&)> on_return;
   std::function<void(const Operand&)> on_yield;
+  py::object self;  // Its first argument, if that is a kInstance.
+  std::optional<Jump> on_decline;  // For an operator's method that returns NotImplemented.
 
   // For a generator: where it was made, and whether a loop has taken it.
   const Emitter* emitter = nullptr;

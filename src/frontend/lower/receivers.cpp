@@ -86,17 +86,23 @@ const analysis::Survey& ClassFlow::survey() {
 }
 
 std::pair<std::set<uint32_t>, Receivers> ClassFlow::of(FunctionIndex function, Register reg) {
+  auto [classes, rest] = inferred(function, reg);
+  const Set& set = at(register_set(function, reg));
+  classes.insert(set.classes.begin(), set.classes.end());
+  return {classes, {rest.none || set.rest.none, rest.other || set.rest.other}};
+}
+
+std::pair<std::set<uint32_t>, Receivers> ClassFlow::inferred(FunctionIndex function, Register reg) {
   if (!inferred_.contains(function)) inferred_[function] = survey().registers_of(function);
   const analysis::Abstract& value = inferred_[function].at(reg);
-  Set set = at(register_set(function, reg));
-  set.rest.none |= (value.kinds & analysis::kNone) != 0;
-  set.rest.other |= (value.kinds & ~analysis::kNone) != 0;
+  std::set<uint32_t> classes;
+  Receivers rest{(value.kinds & analysis::kNone) != 0, (value.kinds & ~analysis::kNone) != 0};
   for (const uint32_t id : value.objects) {
     const analysis::Object& object = survey().inference.heap[id];
-    if (object.kind == Kind::kObject) set.classes.insert(object.index);
-    set.rest.other |= object.kind != Kind::kObject;
+    if (object.kind == Kind::kObject) classes.insert(object.index);
+    rest.other |= object.kind != Kind::kObject;
   }
-  return {set.classes, set.rest};
+  return {classes, rest};
 }
 
 // An instance's attributes are not followed.

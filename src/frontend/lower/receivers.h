@@ -34,6 +34,9 @@ class ClassFlow {
 
   std::pair<std::set<uint32_t>, Receivers> of(FunctionIndex function, Register reg);
 
+  // The same by the inference alone.
+  std::pair<std::set<uint32_t>, Receivers> inferred(FunctionIndex function, Register reg);
+
   // Whether attributes may be read or assigned without being named.
   bool is_lost() const { return lost_; }
 

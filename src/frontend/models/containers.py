@@ -41,15 +41,6 @@ def require_fixed_part(value: Any) -> None:
         unfaithful()
 
 
-def require_fixed(value: Any) -> None:
-    """Every caller of a cached function gets the same object, so no part of it may change."""
-    if isinstance(value, tuple):
-        for part in value:
-            require_fixed_part(part)
-    else:
-        require_fixed_part(value)
-
-
 def is_subclassed(number: Any) -> bool:
     """Of int or float. The lowering calls one of the next two, as pieces meet no other subclass."""
     return isinstance(number, (int, float)) and type(number) not in (int, float, bool)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
 #include "frontend/classes.h"
@@ -12,15 +13,9 @@
 namespace chunkwise {
 namespace {
 
-// Whether a use of a container gives no way to change it or its items.
-bool only_looks(const Node& use) {
-  static const Names readers = {"get",   "items", "keys",   "values",
-                                "index", "match", "search", "fullmatch"};
-  const Node& user = *use.parent;
-  if (user.kind == Syntax::kSubscript) return use.role != "value" || user.word("ctx") == "Load";
-  if (user.kind == Syntax::kAttribute)
-    return readers.contains(user.word("attr")) && user.role == "func";
-  return user.kind == Syntax::kCompare || user.kind == Syntax::kBinOp || use.role == "iter";
+// The client's own statements, which set a module up before any of the job's code runs.
+bool is_set_up(const Node& node) {
+  return node.filename() == "<values>";
 }
 
 // Whether such a use may hand the container to a special method of the job's, which can change it.
@@ -33,46 +28,135 @@ bool may_reach_method(const Node& use, const JobSource& source) {
          (use.role == "left" || user.list("comparators").size() > 1);
 }
 
-// A literal, a display of immutable literals, or a compiled pattern.
-bool is_flat_literal(const Node& value) {
-  if (value.kind == Syntax::kCall) return last_name(value.at("func")) == "compile";
-  bool flat = true;
-  walk(value, [&](const Node& node) {
-    const bool container =
-        node.kind == Syntax::kDict || node.kind == Syntax::kList || node.kind == Syntax::kSet;
-    flat = flat && (node.kind == Syntax::kConstant || node.kind == Syntax::kTuple ||
-                    node.kind == Syntax::kUnaryOp || node.kind == Syntax::kBinOp ||
-                    (container && &node == &value));
-    return flat;
+bool only_looks(const Node& use, int depth, const JobSource& source);
+
+// The same for the locals in an assignment's target.
+bool is_only_looked_at(const Node& target, int depth, const JobSource& source) {
+  if (depth <= 0) return true;
+  if (target.kind == Syntax::kTuple) {
+    return std::ranges::all_of(target.list("elts"), [&](const Node* part) {
+      return is_only_looked_at(*part, depth - 1, source);
+    });
+  }
+  const Node* const owner = owner_of(target.word("id"), target.enclosing_scope());
+  if (target.kind != Syntax::kName || owner == nullptr) return false;
+  bool only = !owner->scope->introspects;
+  walk(*owner, [&](const Node& node) {
+    if (!node.is_name(target.word("id"))) return only;
+    if (node.word("ctx") != "Load") return only = only && node.parent->kind != Syntax::kAugAssign;
+    // Only a step down ends this search.
+    const Node& user = *node.parent;
+    const bool is_copied = user.kind == Syntax::kAssign ||
+                           (user.kind == Syntax::kSubscript && user.at("slice").kind == Syntax::kSlice) ||
+                           user.word("attr") == "values";
+    return only = only && !is_copied && only_looks(node, depth, source);
   });
-  return flat;
+  return only;
+}
+
+// Whether a use of a container gives no way to change it, or those up to `depth` deep in it.
+bool only_looks(const Node& use, int depth, const JobSource& source) {
+  if (depth <= 0) return true;
+  if (may_reach_method(use, source)) return false;
+  const Node& user = *use.parent;
+  const auto target_of = [](const Node& loop) -> const Node& {
+    return (loop.is_comprehension() ? loop.at("body") : loop).at("target");
+  };
+  if (user.kind == Syntax::kSubscript) {
+    return user.word("ctx") == "Load" &&
+           only_looks(user, depth - (user.at("slice").kind != Syntax::kSlice || depth == 1), source);
+  }
+  if (user.kind == Syntax::kAttribute && user.role == "func") {
+    const Node& call = *user.parent;
+    const std::string& method = user.word("attr");
+    if (method == "get") return only_looks(call, depth - 1, source);
+    if (depth > 1 && method == "values") return only_looks(call, depth, source);
+    if (depth > 1 && method == "items") {
+      const Nodes parts = call.role == "iter" ? target_of(*call.parent).list("elts") : Nodes();
+      return parts.size() == 2 && is_only_looked_at(*parts[1], depth - 1, source);
+    }
+    return among(method, {"items", "keys", "values", "index"});
+  }
+  if (use.role == "iter") return is_only_looked_at(target_of(user), depth - 1, source);
+  if (user.kind == Syntax::kAssign && user.list("targets").size() == 1)
+    return is_only_looked_at(user.at("targets"), depth, source);
+  if (user.kind == Syntax::kCall && use.role == "args") {
+    const std::string_view name = last_name(user.at("func"));
+    const bool reads = name == "len" || (depth == 1 && among(name, {"bisect", "bisect_left",
+                                                                    "bisect_right", "enumerate",
+                                                                    "max", "min", "sorted", "zip"}));
+    return reads && std::ranges::none_of(source.units(), [&](const auto& unit) {
+             return std::ranges::any_of(unit->tree->nodes, [&](const Node& node) {
+               return bound_name(node) == name && !is_set_up(node) &&
+                      (node.type != "alias" || node.word("name") != name);
+             });
+           });
+  }
+  return user.kind == Syntax::kCompare || (user.kind == Syntax::kBinOp && depth == 1);
 }
 
 bool is_immutable(py::handle object) {
-  if (PyTuple_CheckExact(object.ptr()))
+  const py::handle type = py::type::handle_of(object);
+  if (PyTuple_CheckExact(object.ptr()) || PyFrozenSet_CheckExact(object.ptr()) ||
+      (PyTuple_Check(object.ptr()) && is_bare_value_class(type))) {
     return std::all_of(object.begin(), object.end(), is_immutable);
+  }
   return is_literal(object) || scalar_to_value(object).bound() ||
-         library_name(py::type::handle_of(object)) == "re.Pattern";
+         library_name(type) == "re.Pattern" ||
+         (is_job_enum(type) && is_bare_value_class(type) && is_immutable(object.attr("value")));
 }
 
-bool is_flat_container(py::handle object) {
+// How many containers deep it may be changed. None unless each inner one has no other holder.
+std::optional<int> depth_of_table(py::handle object, int most = 4) {
   PyObject* const raw = object.ptr();
-  if (!PyDict_CheckExact(raw) && !PyList_CheckExact(raw) && !PySet_CheckExact(raw)) return false;
-  return std::all_of(object.begin(), object.end(), [&](py::handle item) {
-    return is_immutable(item) &&
-           (!PyDict_Check(raw) || is_immutable(PyDict_GetItem(raw, item.ptr())));
-  });
+  if (is_immutable(object)) return 0;
+  const bool is_dict = PyDict_CheckExact(raw);
+  if (most == 0 || !(is_dict || PyList_CheckExact(raw) || PySet_CheckExact(raw) || PyTuple_CheckExact(raw)))
+    return std::nullopt;
+  int depth = 0;
+  for (const py::handle item : object) {
+    const py::handle part = is_dict ? PyDict_GetItem(raw, item.ptr()) : item;
+    // The iterator holds an item too.
+    const bool is_shared = part.ref_count() > (is_dict ? 1 : 2);
+    const std::optional<int> inner = depth_of_table(part, most - 1);
+    if (!inner || (*inner > 0 && is_shared) || (is_dict && !is_immutable(item))) return std::nullopt;
+    depth = std::max(depth, *inner);
+  }
+  return depth + 1;
+}
+
+// One for each global of the job's modules that holds it.
+std::vector<std::string> global_names_of(py::handle object, py::handle globals) {
+  std::set<PyObject*> namespaces = {globals.ptr()};
+  for (const auto [name, module] : py::reinterpret_borrow<py::dict>(PyImport_GetModuleDict())) {
+    if (PyModule_Check(module.ptr()) && !library_name(module))
+      namespaces.insert(PyModule_GetDict(module.ptr()));
+  }
+  std::vector<std::string> names;
+  for (PyObject* const each : namespaces) {
+    for (const auto [name, value] : py::reinterpret_borrow<py::dict>(each)) {
+      if (value.is(object)) names.push_back(py::str(name));
+    }
+  }
+  return names;
+}
+
+// Whether the expression makes a container that nothing else has held.
+bool makes_table(const Node& value) {
+  if (value.kind == Syntax::kCall)
+    return among(value.at("func").word("id"), {"dict", "list", "set", "sorted"});
+  return value.is_comprehension() || value.kind == Syntax::kDict || value.kind == Syntax::kList ||
+         value.kind == Syntax::kSet || value.kind == Syntax::kTuple;
 }
 
 // Whether `use`, which gives `value`, leads through modules to a constant or to the library's code.
 // Pieces call only those of its functions that are pure, but for the ones that they model.
 bool is_fixed_in_library(const Node& use, const py::object& value) {
-  static const Names impure = {"builtins.print", "builtins.list",      "builtins.set",
-                               "builtins.dict",  "builtins.bytearray", "builtins.setattr"};
+  static const Names impure = {"builtins.print", "builtins.setattr"};
   const std::optional<std::string> name = library_name(value);
   if (!PyModule_Check(value.ptr())) {
     return is_immutable(value) || is_list_of_names(value) ||
-           (name && is_code(value) && !impure.contains(*name));
+           (name && is_code(value) && !impure.contains(*name) && !name->starts_with("logging."));
   }
   const Node& user = *use.parent;
   const py::object part = py::getattr(value, user.word("attr").c_str(), py::handle());
@@ -125,21 +209,13 @@ class Purity {
  private:
   bool allows(const Node& node, const Node& function, py::handle live) {
     switch (node.kind) {
-      case Syntax::kList:
-      case Syntax::kSet:
-      case Syntax::kDict:
-      case Syntax::kListComp:
-      case Syntax::kSetComp:
-      case Syntax::kDictComp:
-        // Every caller would get the same one.
-        return only_looks(node);
       case Syntax::kAttribute:
-      case Syntax::kSubscript:
         return node.word("ctx") == "Load";
       case Syntax::kName: {
         const Node* owner = owner_of(node.word("id"), node.enclosing_scope());
         return (owner != nullptr && owner->is_inside(function)) ||
-               is_fixed(node, owner, value_of_free_name(live, node.word("id"), owner == nullptr));
+               is_fixed(node, owner, value_of_free_name(live, node.word("id"), owner == nullptr),
+                        PyFunction_GET_GLOBALS(live.ptr()));
       }
       case Syntax::kTry:
       case Syntax::kWith:
@@ -153,44 +229,87 @@ class Purity {
   }
 
   // Whether a name from outside the function always means the same.
-  bool is_fixed(const Node& use, const Node* owner, const py::object& value) {
+  bool is_fixed(const Node& use, const Node* owner, const py::object& value, py::handle globals) {
     const std::string& name = use.word("id");
-    std::vector<const Node*> bindings;
-    bool looked_at = true;
-    walk(use.tree->nodes.front(), [&](const Node& node) {
-      if ((node.is_name(name) || bound_name(node) == name) &&
-          owner_of(name, node.enclosing_scope()) == owner) {
-        if (bound_name(node) == name) bindings.push_back(&node);
-        looked_at = looked_at && (bound_name(node) == name ||
-                                  (only_looks(node) && !may_reach_method(node, source_)));
-      }
-      return true;
-    });
     const bool is_parameter =
         owner != nullptr && std::ranges::count(signature_of(*owner).names, name) > 0;
+    const std::vector<const Node*> bindings = bindings_of(name, owner, *use.tree);
     if (!value || bindings.size() + (is_parameter ? 1 : 0) > 1) return false;
-    if (is_parameter)
-      return is_immutable(value) ||
-             (looked_at && is_flat_container(value) && arguments_.has(*owner, name, value));
-    if (bindings.empty()) return is_fixed_in_library(use, value);
-    const Node& binding = *bindings.front();
-    const bool is_ready =
-        binding.line < use.line ||
-        (binding.enclosing_scope().kind == Syntax::kModule && !source_.has_word("NameError"));
-    is_bound_late_ = is_bound_late_ || !is_ready;
-    if (binding.type == "alias") return is_fixed_in_library(use, value);
-    if (!runs_once(binding, owner)) return false;
-    if (binding.kind == Syntax::kFunctionDef) {
+    for (const Node* binding : bindings) {
+      if (!runs_once(*binding, owner)) return false;
+      const bool is_ready =
+          binding->line < use.line ||
+          (binding->enclosing_scope().kind == Syntax::kModule && !source_.has_word("NameError"));
+      is_bound_late_ = is_bound_late_ || !is_ready;
+    }
+    if (is_parameter && !is_immutable(value) && !is_code(value)) {
+      return depth_of_table(value) == 1 && is_only_read({name}, owner, 1) &&
+             arguments_.has(*owner, name, value);
+    }
+    return stays_the_same(use, owner, value, globals);
+  }
+
+  static std::vector<const Node*> bindings_of(const std::string& name, const Node* owner,
+                                              const SyntaxTree& tree) {
+    std::vector<const Node*> bindings;
+    for (const Node& node : tree.nodes) {
+      if (bound_name(node) == name && owner_of(name, node.enclosing_scope()) == owner &&
+          !is_set_up(node))
+        bindings.push_back(&node);
+    }
+    return bindings;
+  }
+
+  // `value` is what `use` always gives, and has one holder besides the job's variables.
+  bool stays_the_same(const Node& use, const Node* owner, const py::object& value,
+                      py::handle globals) {
+    const Node& user = *use.parent;
+    if (PyModule_Check(value.ptr()) && !library_name(value)) {
+      // A job that assigns to a module runs as plain Python, but the module's own code may.
+      const std::string& name = user.word("attr");
+      const py::handle inner = PyModule_GetDict(value.ptr());
+      const py::object part = Place::in_dict(inner, name).get();
+      const auto is_steady = [&](const auto& unit) {
+        const std::vector<const Node*> bindings = bindings_of(name, nullptr, *unit->tree);
+        return bindings.empty() || (bindings.size() == 1 && runs_once(*bindings[0], nullptr));
+      };
+      return part && std::ranges::all_of(source_.units(), is_steady) &&
+             stays_the_same(user, nullptr, part, inner);
+    }
+    if (is_fixed_in_library(use, value) || is_bare_value_class(value)) return true;
+    if (is_code(value)) {
       const bool is_cached =
           library_name(py::type::handle_of(value)) == "functools._lru_cache_wrapper";
-      return use.parent->kind != Syntax::kAttribute &&
-             of(is_cached ? value.attr("__wrapped__") : value);
+      return user.kind != Syntax::kAttribute && of(is_cached ? value.attr("__wrapped__") : value);
     }
-    const Node* const written = binding.parent->child("value");
-    // Its holders are the variable and `value`.
-    return written != nullptr && is_flat_literal(*written) &&
-           (is_immutable(value) ||
-            (looked_at && is_flat_container(value) && value.ref_count() == 2));
+    const std::optional<int> depth = depth_of_table(value);
+    if (!depth) return false;
+    std::vector<std::string> names = {std::string(last_name(use))};
+    if (owner == nullptr && value.ref_count() > 2) names = global_names_of(value, globals);
+    return value.ref_count() == std::ssize(names) + 1 && is_only_read(names, owner, *depth);
+  }
+
+  // Globals are told apart by their spelling alone.
+  bool is_only_read(const std::vector<std::string>& names, const Node* owner, int depth) const {
+    const auto is_harmless = [&](const Node& node) {
+      const bool is_name = node.kind == Syntax::kName;
+      if ((!is_name && (node.kind != Syntax::kAttribute || owner != nullptr)) ||
+          std::ranges::count(names, last_name(node)) == 0 || is_set_up(node) ||
+          (is_name && owner_of(node.word("id"), node.enclosing_scope()) != owner)) {
+        return true;
+      }
+      if (node.word("ctx") == "Load") return only_looks(node, depth, source_);
+      return node.parent->kind != Syntax::kAugAssign && node.parent->child("value") != nullptr &&
+             makes_table(node.parent->at("value"));
+    };
+    const auto renames = [&](const Node& node) {
+      return node.type == "alias" && std::ranges::count(names, node.word("name")) > 0 &&
+             (!node.word("asname").empty() || node.enclosing_scope().kind != Syntax::kModule);
+    };
+    return std::ranges::all_of(source_.units(), [&](const auto& unit) {
+      return std::ranges::all_of(unit->tree->nodes, is_harmless) &&
+             std::ranges::none_of(unit->tree->nodes, renames);
+    });
   }
 
   const JobSource& source_;
@@ -203,11 +322,28 @@ class Purity {
 
 }  // namespace
 
+bool is_bare_value_class(py::handle type) {
+  if (!is_job_enum(type) && !(is_job_class(type) && kind_of_class(type) == ClassKind::kNamedTuple))
+    return false;
+  for (const py::handle base : type.attr("__mro__")) {
+    if (!is_job_class(base)) continue;
+    for (const auto [key, member] : py::dict(base.attr("__dict__"))) {
+      const auto name = key.cast<std::string>();
+      const py::object function = py::getattr(member, "fget", py::getattr(member, "__func__", member));
+      const bool is_own_code = PyFunction_Check(function.ptr()) &&
+                               current_run().source.definition_of(function.attr("__code__")) != nullptr;
+      const bool is_part = py::getattr(type, is_job_enum(type) ? "__members__" : "_fields").contains(key);
+      if (is_own_code || !(name.starts_with('_') || is_part)) return false;
+    }
+  }
+  return true;
+}
+
 bool is_pure_function(py::handle function, const JobSource& source,
                       const SoleArguments& arguments) {
   // The cache would be looked at, or would hold what other code, defaults or contexts gave.
   const auto is_named = [&](const char* word) { return source.has_word(word); };
-  return !source.is_spread() && !source.names_decimal_context() &&
+  return !source.names_decimal_context() &&
          std::ranges::none_of(
              std::array{"cache_info", "__code__", "__defaults__", "__kwdefaults__"}, is_named) &&
          Purity(source, arguments).of(function);

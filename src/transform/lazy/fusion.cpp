@@ -31,6 +31,8 @@ class Renumbering {
   // Two labels that neither program uses.
   uint32_t spare_label(uint32_t which) const { return labels_ - 1 - which; }
 
+  uint32_t of_class(size_t index) const { return classes_[index]; }
+
   Value of(const Value& value) const {
     if (value.kind() < Kind::kTuple || value.kind() == Kind::kLibrary) return value;
     std::vector<Value> items;
@@ -98,6 +100,12 @@ Block absorb(LoweredLoop& reader, const LoweredLoop& builder, const Renumbering&
   const FunctionIndex first_function = program.functions.size();
   for (const Function& function : builder.program.functions) {
     program.functions.push_back(numbers.of(function));
+  }
+  // A class has its special methods only in a loop that may call them.
+  for (size_t index = 0; index < builder.program.classes.size(); ++index) {
+    for (const auto& [name, method] : builder.program.classes[index].methods) {
+      program.classes[numbers.of_class(index)].methods.emplace(name, first_function + method);
+    }
   }
   reader.source.reset();
   // The builder's body keeps its place among the functions, with nothing in it.
