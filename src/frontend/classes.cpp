@@ -51,11 +51,10 @@ bool is_field_getter(py::handle member) {
 }
 
 bool is_allowed_base(py::handle base, ClassKind kind) {
-  static const Names harmless = {"builtins.object", "abc.ABC", "typing.Generic",
-                                 "typing.Protocol"};
-  static const Names of_enums = {"builtins.object", "builtins.int", "builtins.float",
-                                 "builtins.str",    "enum.Enum",    "enum.ReprEnum",
-                                 "enum.IntEnum",    "enum.StrEnum", "enum.Flag", "enum.IntFlag"};
+  static const Names harmless = {"builtins.object", "abc.ABC", "typing.Generic", "typing.Protocol"};
+  static const Names of_enums = {
+      "builtins.object", "builtins.int", "builtins.float", "builtins.str", "enum.Enum",
+      "enum.ReprEnum",   "enum.IntEnum", "enum.StrEnum",   "enum.Flag",    "enum.IntFlag"};
   const std::string name = library_name(base).value_or("");
   if (kind == ClassKind::kNamedTuple && name == "builtins.tuple") return true;
   if (kind == ClassKind::kEnum) return of_enums.contains(name);
@@ -109,8 +108,8 @@ bool hides_items(py::handle type, const std::string& name, py::handle member) {
 }
 
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
-  static const Names intrusive = {"__new__",     "__del__",          "__getattr__",  "__setattr__",
-                                  "__delattr__", "__getattribute__", "__get__",      "__index__"};
+  static const Names intrusive = {"__new__",     "__del__",          "__getattr__", "__setattr__",
+                                  "__delattr__", "__getattribute__", "__get__",     "__index__"};
   const py::dict members(type.attr("__dict__"));
   for (auto [key, member] : members) {
     const auto name = key.cast<std::string>();
@@ -141,7 +140,8 @@ std::string role_of(py::handle field) {
   return field.attr("_field_type").attr("name").cast<std::string>();
 }
 
-// Each combination is a member, so they are few. A rebuilt class has them in the order of their bits.
+// Each combination is a member, so they are few. A rebuilt class has them in the order of their
+// bits.
 bool has_plain_flags(py::handle type) {
   constexpr size_t kMostFlags = 10;
   int64_t next = 1;
@@ -153,7 +153,8 @@ bool has_plain_flags(py::handle type) {
   py::set values;
   for (auto [name, flags] : py::dict(type.attr("__members__"))) {
     const py::object value = flags.attr("value");
-    if (!PyLong_CheckExact(value.ptr()) || value < py::int_(0) || value >= py::int_(next)) return false;
+    if (!PyLong_CheckExact(value.ptr()) || value < py::int_(0) || value >= py::int_(next))
+      return false;
     values.add(value);
   }
   const py::object base = type.attr("__base__");
@@ -182,8 +183,9 @@ std::string why_not_plain_enum(py::handle type) {
     PyErr_Clear();
     return "whose values can be changed";
   }
-  return !is_flags(type) && py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value"
-                                                            : "";
+  return !is_flags(type) && py::len(type.attr("__members__")) != py::len(type)
+             ? "which has two names for one value"
+             : "";
 }
 
 // Pieces rebuild a dataclass from the fields that it compares, and those of its bases.

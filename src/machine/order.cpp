@@ -107,7 +107,8 @@ Cell compared_form(const Machine& machine, Cell cell) {
         bases, [&](const Value& base) { return std::ranges::count(names, base.text()) > 0; });
   };
   if (all_among({"enum.Enum", "enum.Flag"})) return cell;
-  if (!all_among({"enum.Enum", "enum.IntEnum", "enum.IntFlag", "enum.StrEnum", "builtins.int", "builtins.str"}))
+  if (!all_among({"enum.Enum", "enum.IntEnum", "enum.IntFlag", "enum.StrEnum", "builtins.int",
+                  "builtins.str"}))
     give_up();
   Cell value;
   for_each_entry(table_of(cell), [&](Cell name, Cell attribute) {

@@ -173,7 +173,8 @@ std::optional<Value> canonical_form(const Value& value) {
 // Of an enum or one of its bases.
 bool extends_scalar(const Class& type, Classes classes) {
   return std::ranges::any_of(type.bases, [&](const Value& base) {
-    if (base.kind() != Kind::kInt) return !among(base.text(), {"enum.Enum", "enum.Flag", "builtins.object"});
+    if (base.kind() != Kind::kInt)
+      return !among(base.text(), {"enum.Enum", "enum.Flag", "builtins.object"});
     return extends_scalar(classes[base.number()], classes);
   });
 }

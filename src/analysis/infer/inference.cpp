@@ -294,7 +294,8 @@ void Inferrer::narrow_by_class(const Instruction& test, State& then, State& othe
   // Nothing has assigned `x` since, if the steps follow one another.
   const Register tested = asked->arguments[0];
   const bool is_next = asked == &test - 1 || (asked == &test - 2 && named == &test - 1);
-  if (!is_next || tested == asked->result || tested == named->result || tested == test.result) return;
+  if (!is_next || tested == asked->result || tested == named->result || tested == test.result)
+    return;
   IndexSet instances;
   for (const uint32_t id : (*then)[tested].objects) {
     if (heap_[id].kind == Kind::kObject && heap_[id].index == named->constant.items()[0].number())

@@ -99,8 +99,8 @@ class Questions {
       case Op::kBinary:
       case Op::kInPlace:
         ask(operands, kAll);
-        return name != Operation::kModulo &&
-               !may_be(operands, analysis::kDicts | analysis::kSets | kinds_of(analysis::kIterator));
+        return name != Operation::kModulo && !may_be(operands, analysis::kDicts | analysis::kSets |
+                                                                   kinds_of(analysis::kIterator));
       case Op::kCompare:
         if (name.has(kSearches)) ask(operands.subspan(1), kItems);
         if (!name.has(kIdentifies)) ask_inside(operands, kComparisons);
@@ -108,7 +108,8 @@ class Questions {
       case Op::kGetItem:
       case Op::kSetItem:
       case Op::kDeleteItem:
-        ask(may_be(operands.subspan(1, 1), analysis::kBuilt) ? operands : operands.first(1), kItems);
+        ask(may_be(operands.subspan(1, 1), analysis::kBuilt) ? operands : operands.first(1),
+            kItems);
         return ask_inside(operands.subspan(1, 1), kComparisons), true;
       case Op::kUnpack:
       case Op::kForEach:
@@ -140,7 +141,8 @@ class Questions {
 
   // A key such as `len` would ask more.
   bool ranks(const Name& name, Values operands) const {
-    if (!name.has(kRanks) || may_be(operands, kinds_of(Kind::kLibrary, Kind::kObject))) return false;
+    if (!name.has(kRanks) || may_be(operands, kinds_of(Kind::kLibrary, Kind::kObject)))
+      return false;
     return ask_inside(operands, kComparisons), true;
   }
 

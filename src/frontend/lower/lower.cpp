@@ -18,6 +18,7 @@
 #include "frontend/lower/array_changes.h"
 #include "frontend/lower/asking.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/lower/twins.h"
 #include "frontend/lower/whole_records.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/source/scopes.h"
@@ -234,6 +235,7 @@ std::optional<LiveLoop> Lowerer::run() {
   check_outputs();
 
   if (rest_ == nullptr) read_settings_directly();
+  if (rest_ != nullptr || assumptions_.keeps_lazy) use_plain_twins(result_);  // Not for guards.
   for (size_t i = 0; rest_ != nullptr && i < mutables_.size(); ++i) {
     std::ranges::copy(mutables_[i], std::back_inserter(result_.mutables));
   }
@@ -352,9 +354,9 @@ void Lowerer::check_receivers() {
       const py::object& type = result_.definitions.classes[index];
       const auto member = find_member(type, name);
       // A rebuilt class has no slots, so it would take the assignment.
-      const bool matters = (member && is_of_class(*member, name)) ||
-                               (assigns && !takes_attribute(type, name) &&
-                                kind_of_class(type) != ClassKind::kNamedTuple);
+      const bool matters =
+          (member && is_of_class(*member, name)) || (assigns && !takes_attribute(type, name) &&
+                                                     kind_of_class(type) != ClassKind::kNamedTuple);
       if (!matters && !has_member_attribute(type, name) && !names_enum_member(type, name)) {
         rest.other = true;
       } else if (std::ranges::none_of(types,

@@ -55,7 +55,8 @@ bool is_apart(py::handle part, Kinds numbers) {
   if (PyLong_CheckExact(raw)) return numbers == analysis::kInt;
   if (!PyFloat_CheckExact(raw)) return is_literal(part);
   const double value = PyFloat_AS_DOUBLE(raw);
-  return numbers == analysis::kFloat ? value != 0 || !std::signbit(value) : value != std::floor(value);
+  return numbers == analysis::kFloat ? value != 0 || !std::signbit(value)
+                                     : value != std::floor(value);
 }
 
 // Owed at the job's end, for one place in the keys of one cache.
@@ -109,7 +110,8 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
     throw Unsupported{"the cached function " + name + ", which is not plainly pure", is_first_use};
   if (assumptions_.cached.contains(callee.ptr())) {
     throw Unsupported{"the cached function " + name +
-                      ", whose results may change, or whose arguments may be equal but differ", is_first_use};
+                          ", whose results may change, or whose arguments may be equal but differ",
+                      is_first_use};
   }
   const bool is_lone = arguments.positional.size() == 1 && arguments.names.empty();
   const auto note = [&](const Operand& value, size_t position) {
@@ -138,7 +140,9 @@ void Lowerer::check_caches() {
                : heap[id].is(analysis::kinds_of(Kind::kTuple, Kind::kFrozenSet));
   };
   const auto is_plain_member = [&](uint32_t id) {
-    return heap[id].kind == Kind::kObject && is_job_enum(result_.definitions.classes[heap[id].index]) && is_bare_value_class(result_.definitions.classes[heap[id].index]) &&
+    return heap[id].kind == Kind::kObject &&
+           is_job_enum(result_.definitions.classes[heap[id].index]) &&
+           is_bare_value_class(result_.definitions.classes[heap[id].index]) &&
            library_name(result_.definitions.classes[heap[id].index].attr("_member_type_")) ==
                "builtins.object";
   };
@@ -161,7 +165,8 @@ void Lowerer::check_caches() {
       const bool texts_differ = (value.kinds & analysis::kStr) != 0 && !is_typed && !key.is_lone &&
                                 subclasses_str(source_);
       holds = (value.kinds & ~kExact) == 0 && std::ranges::all_of(value.objects, is_plain_member) &&
-              !texts_differ && ((numbers & analysis::kFloat) == 0 || key.function == program_.body) &&
+              !texts_differ &&
+              ((numbers & analysis::kFloat) == 0 || key.function == program_.body) &&
               (numbers == 0 ||
                (std::has_single_bit(numbers) && !current_run().banned.contains(kCachedNumbers) &&
                 !source_.has_word("cache_clear") && owe({key.cache, key.position, numbers})));

@@ -204,7 +204,8 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
         definition(Operand::live(member->value)) == nullptr && call_node.fields.size() == 1) {
       return fields_as_dict(object, false);
     }
-    if (member && !is_job_class(member->owner) && name != "__class__") return call_builtin_method(object, name, arguments);
+    if (member && !is_job_class(member->owner) && name != "__class__")
+      return call_builtin_method(object, name, arguments);
 
     return call(attribute(object, name, nullptr), arguments);
   };
@@ -378,7 +379,8 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments,
   }
   const Node& node = *definition(function);
   std::vector<Operand> values = bind(function, std::move(arguments));
-  const py::object self = values.front().form == Form::kInstance ? values.front().object : py::object();
+  const py::object self =
+      values.front().form == Form::kInstance ? values.front().object : py::object();
   const bool recursive =
       !Models::get().holds(node) && std::ranges::any_of(inlining_, [&](const Activation* caller) {
         // Objects that call the same method of their parts are as many as there are parts.

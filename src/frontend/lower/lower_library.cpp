@@ -211,8 +211,8 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   if (name == Operation::kOperatorAbs && given.size() == 1)
     return emit(Op::kCallLibrary, given, "builtins.abs");
   // As a value the class is the library's to find.
-  if (name == Operation::kType && given.size() == 1 && class_of(first) && is_job_class(class_of(first)) &&
-      call_site_ != nullptr &&
+  if (name == Operation::kType && given.size() == 1 && class_of(first) &&
+      is_job_class(class_of(first)) && call_site_ != nullptr &&
       (call_site_->role == "func" || call_site_->parent->kind == Syntax::kAttribute)) {
     return Operand::live(class_of(first));
   }

@@ -102,7 +102,8 @@ std::optional<Operand> Lowerer::call_of_logging(const py::object& callee,
   }
   if (!levels.contains(name) && !among(name, {"log", "isEnabledFor"})) return std::nullopt;
   // The first such call sets the root logger up.
-  if (!is_method && py::len(logger.attr("handlers")) == 0) throw Unsupported{"logging's set-up", true};
+  if (!is_method && py::len(logger.attr("handlers")) == 0)
+    throw Unsupported{"logging's set-up", true};
   const py::object level = levels.contains(name) ? py::int_(levels.at(name)) : take_first();
   const auto is_option = [](const std::string& keyword) {
     return among(keyword, {"exc_info", "extra", "stack_info", "stacklevel"});
@@ -116,16 +117,16 @@ std::optional<Operand> Lowerer::call_of_logging(const py::object& callee,
 
   if (name == "exception" || !arguments.names.empty() || !only_writes_lines(logger) ||
       call_site_ == nullptr || call_site_->kind != Syntax::kCall ||
-      here_->function->kind != Syntax::kFunctionDef ||
-      last_name(call_site_->at("func")) != name || call_site_->at("func").end_line != call_site_->line) {
+      here_->function->kind != Syntax::kFunctionDef || last_name(call_site_->at("func")) != name ||
+      call_site_->at("func").end_line != call_site_->line) {
     throw Unsupported{"this call of a logger"};
   }
   const py::cpp_function write([logger, level, file = call_site_->filename(),
                                 line = call_site_->line,
                                 caller = here_->function->word("name")](const py::tuple& parts) {
-    const py::object record = logger.attr("makeRecord")(
-        logger.attr("name"), level, file, line, parts[0],
-        parts[py::slice(1, std::ssize(parts), 1)], py::none(), caller);
+    const py::object record =
+        logger.attr("makeRecord")(logger.attr("name"), level, file, line, parts[0],
+                                  parts[py::slice(1, std::ssize(parts), 1)], py::none(), caller);
     record.attr("getMessage")();  // A handler would report its error with the job's stack.
     logger.attr("handle")(record);
   });

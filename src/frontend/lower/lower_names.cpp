@@ -212,8 +212,8 @@ Place Lowerer::first_name_of(const Place& place) {
   const auto is_steady = [&](const Place& each) { return !assumptions_.assigned.contains(each); };
   const py::object object = is_steady(place) ? place.get() : py::object();
   if (!object || (PyObject_IS_GC(object.ptr()) == 0 && !is_stand_in(object))) return place;
-  if (rest_ == nullptr && (is_stand_in(object) || PyTuple_Check(object.ptr()) ||
-                           PyFrozenSet_Check(object.ptr()))) {
+  if (rest_ == nullptr &&
+      (is_stand_in(object) || PyTuple_Check(object.ptr()) || PyFrozenSet_Check(object.ptr()))) {
     return place;
   }
   for (const Place& other : result_.places) {

@@ -397,7 +397,8 @@ Operand Lowerer::super_member(const Node& call, const std::string& name) {
     owner = method.attr("__closure__")[cells.attr("index")("__class__")].attr("cell_contents");
     self = read_name(signature.names.front());
   } else {
-    if (given.size() != 2 || read_name("super").object.ptr() != reinterpret_cast<PyObject*>(&PySuper_Type))
+    if (given.size() != 2 ||
+        read_name("super").object.ptr() != reinterpret_cast<PyObject*>(&PySuper_Type))
       throw refused();
     const Operand after = expression(*given[0]);
     if (after.form != Form::kLive) throw refused();
@@ -408,7 +409,8 @@ Operand Lowerer::super_member(const Node& call, const std::string& name) {
   const bool is_class = self.form == Form::kLive && is_job_class(self.object);
   const py::object type = is_class ? self.object : class_of(self);
   const auto member = type ? find_member(type, name, owner) : std::nullopt;
-  if (is_class && (!member || !Py_IS_TYPE(member->value.ptr(), &PyClassMethod_Type))) throw refused();
+  if (is_class && (!member || !Py_IS_TYPE(member->value.ptr(), &PyClassMethod_Type)))
+    throw refused();
   if (member && member->owner.ptr() == reinterpret_cast<PyObject*>(&PyBaseObject_Type) &&
       name == "__init__") {
     return Operand::live(Models::get().helper("do_nothing"));

@@ -64,7 +64,9 @@ Operand Lowerer::truth(const Operand& value) {
   const auto by_length = [&](const Operand& object) {
     return with_method(
         object, "__len__", [](py::handle type) { return !find_member(type, "__bool__"); },
-        [&](const Operand&, const Operand& self) { return emit(Op::kUnary, {length(self)}, "bool"); },
+        [&](const Operand&, const Operand& self) {
+          return emit(Op::kUnary, {length(self)}, "bool");
+        },
         as_bool);
   };
   return special_method(
@@ -73,7 +75,8 @@ Operand Lowerer::truth(const Operand& value) {
 }
 
 // `conversion` is "s", "r", or empty for format() without a specification.
-Operand Lowerer::as_text(const Operand& value, const std::string& conversion, const Typed& otherwise) {
+Operand Lowerer::as_text(const Operand& value, const std::string& conversion,
+                         const Typed& otherwise) {
   if (function_ != program_.body) return otherwise(value);
   const auto by = [&](const Operand& object, const std::string& name, const Typed& rest) {
     const auto usable = [&](py::handle type) {
@@ -95,11 +98,10 @@ Operand Lowerer::as_text(const Operand& value, const std::string& conversion, co
 // The library's functions that ask their first argument. One that goes through it is given the
 // object's iterator, and is then called as usual.
 std::optional<Operand> Lowerer::call_of_protocol(const std::string& name, Arguments& arguments) {
-  static const Names walkers = {"builtins.all",    "builtins.any",       "builtins.enumerate",
-                                "builtins.iter",   "builtins.list",      "builtins.max",
-                                "builtins.min",    "builtins.set",       "builtins.sorted",
-                                "builtins.sum",    "builtins.tuple",     "math.fsum",
-                                "statistics.mean", "statistics.median"};
+  static const Names walkers = {
+      "builtins.all",   "builtins.any", "builtins.enumerate", "builtins.iter",    "builtins.list",
+      "builtins.max",   "builtins.min", "builtins.set",       "builtins.sorted",  "builtins.sum",
+      "builtins.tuple", "math.fsum",    "statistics.mean",    "statistics.median"};
   if (arguments.positional.size() != 1) return std::nullopt;
   Operand& first = arguments.positional.front();
   if (first.form != Form::kRegister && first.form != Form::kInstance) return std::nullopt;

@@ -81,11 +81,13 @@ void Lowerer::with_statement(const Node& node, Nodes items) {
     return out_->try_except(exception_classes(arguments_of(manager, {}).positional), body,
                             [](Register) {});
   }
-  const auto refuse = [](const Operand&) -> Operand { throw Unsupported{"this with statement"}; };
+  const auto refuse = [](const Operand&) -> Operand { throw Unsupported{"a with statement"}; };
   if (may_suppress || function_ != program_.body) refuse({});
   const Operand object = expression(manager);
   const Scoped site(call_site_, &manager);
+  bool is_lowered = false;
   const auto managed = [&](const Operand& exit, const Operand& self) {
+    if (std::exchange(is_lowered, true)) refuse(self);  // Its locals may have one assignment.
     const Operand entered = special_method(self, "__enter__", {}, std::identity(), refuse);
     const auto guarded = [&] {
       stop_on("builtins.BaseException", [&] {

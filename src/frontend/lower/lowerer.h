@@ -79,7 +79,8 @@ class Lowerer {
     std::string member;
   };
 
-  // An argument of a cached function, with its place in the cache's keys; or, at SIZE_MAX, its result.
+  // An argument of a cached function, with its place in the cache's keys; or, at SIZE_MAX, its
+  // result.
   struct CacheKey {
     py::object cache;
     size_t position = 0;
@@ -422,7 +423,7 @@ class Lowerer {
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
   bool stops_for_first_use_ = false;
-  bool stops_for_code_ = false;     // Some statement was not lowered.
+  bool stops_for_code_ = false;  // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.
   bool defaults_dropped_ = false;

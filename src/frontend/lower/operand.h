@@ -130,7 +130,7 @@ struct Activation {
   std::vector<Register> handling;  // The exceptions of the enclosing except clauses.
   std::function<void(const Operand&)> on_return;
   std::function<void(const Operand&)> on_yield;
-  py::object self;  // Its first argument, if that is a kInstance.
+  py::object self;                 // Its first argument, if that is a kInstance.
   std::optional<Jump> on_decline;  // For an operator's method that returns NotImplemented.
 
   // For a generator: where it was made, and whether a loop has taken it.

@@ -46,9 +46,10 @@ bool is_only_looked_at(const Node& target, int depth, const JobSource& source) {
     if (node.word("ctx") != "Load") return only = only && node.parent->kind != Syntax::kAugAssign;
     // Only a step down ends this search.
     const Node& user = *node.parent;
-    const bool is_copied = user.kind == Syntax::kAssign ||
-                           (user.kind == Syntax::kSubscript && user.at("slice").kind == Syntax::kSlice) ||
-                           user.word("attr") == "values";
+    const bool is_copied =
+        user.kind == Syntax::kAssign ||
+        (user.kind == Syntax::kSubscript && user.at("slice").kind == Syntax::kSlice) ||
+        user.word("attr") == "values";
     return only = only && !is_copied && only_looks(node, depth, source);
   });
   return only;
@@ -64,7 +65,8 @@ bool only_looks(const Node& use, int depth, const JobSource& source) {
   };
   if (user.kind == Syntax::kSubscript) {
     return user.word("ctx") == "Load" &&
-           only_looks(user, depth - (user.at("slice").kind != Syntax::kSlice || depth == 1), source);
+           only_looks(user, depth - (user.at("slice").kind != Syntax::kSlice || depth == 1),
+                      source);
   }
   if (user.kind == Syntax::kAttribute && user.role == "func") {
     const Node& call = *user.parent;
@@ -82,9 +84,9 @@ bool only_looks(const Node& use, int depth, const JobSource& source) {
     return is_only_looked_at(user.at("targets"), depth, source);
   if (user.kind == Syntax::kCall && use.role == "args") {
     const std::string_view name = last_name(user.at("func"));
-    const bool reads = name == "len" || (depth == 1 && among(name, {"bisect", "bisect_left",
-                                                                    "bisect_right", "enumerate",
-                                                                    "max", "min", "sorted", "zip"}));
+    const bool reads =
+        name == "len" || (depth == 1 && among(name, {"bisect", "bisect_left", "bisect_right",
+                                                     "enumerate", "max", "min", "sorted", "zip"}));
     return reads && std::ranges::none_of(source.units(), [&](const auto& unit) {
              return std::ranges::any_of(unit->tree->nodes, [&](const Node& node) {
                return bound_name(node) == name && !is_set_up(node) &&
@@ -111,7 +113,8 @@ std::optional<int> depth_of_table(py::handle object, int most = 4) {
   PyObject* const raw = object.ptr();
   if (is_immutable(object)) return 0;
   const bool is_dict = PyDict_CheckExact(raw);
-  if (most == 0 || !(is_dict || PyList_CheckExact(raw) || PySet_CheckExact(raw) || PyTuple_CheckExact(raw)))
+  if (most == 0 ||
+      !(is_dict || PyList_CheckExact(raw) || PySet_CheckExact(raw) || PyTuple_CheckExact(raw)))
     return std::nullopt;
   int depth = 0;
   for (const py::handle item : object) {
@@ -119,7 +122,8 @@ std::optional<int> depth_of_table(py::handle object, int most = 4) {
     // The iterator holds an item too.
     const bool is_shared = part.ref_count() > (is_dict ? 1 : 2);
     const std::optional<int> inner = depth_of_table(part, most - 1);
-    if (!inner || (*inner > 0 && is_shared) || (is_dict && !is_immutable(item))) return std::nullopt;
+    if (!inner || (*inner > 0 && is_shared) || (is_dict && !is_immutable(item)))
+      return std::nullopt;
     depth = std::max(depth, *inner);
   }
   return depth + 1;
@@ -329,10 +333,13 @@ bool is_bare_value_class(py::handle type) {
     if (!is_job_class(base)) continue;
     for (const auto [key, member] : py::dict(base.attr("__dict__"))) {
       const auto name = key.cast<std::string>();
-      const py::object function = py::getattr(member, "fget", py::getattr(member, "__func__", member));
-      const bool is_own_code = PyFunction_Check(function.ptr()) &&
-                               current_run().source.definition_of(function.attr("__code__")) != nullptr;
-      const bool is_part = py::getattr(type, is_job_enum(type) ? "__members__" : "_fields").contains(key);
+      const py::object function =
+          py::getattr(member, "fget", py::getattr(member, "__func__", member));
+      const bool is_own_code =
+          PyFunction_Check(function.ptr()) &&
+          current_run().source.definition_of(function.attr("__code__")) != nullptr;
+      const bool is_part =
+          py::getattr(type, is_job_enum(type) ? "__members__" : "_fields").contains(key);
       if (is_own_code || !(name.starts_with('_') || is_part)) return false;
     }
   }
