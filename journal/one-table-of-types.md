@@ -23,7 +23,9 @@ Inside a package's value nothing compares, so there the client chooses as the dr
 ## A package's class with no row
 
 Rows cannot be written for every package that an environment may hold, and a parameter of such a class works today. So it still goes by its own pickle, which is the one place where that is trusted.
-The client tries the recipe if it leaves out a public attribute, and sends what the trial lacks beside it. State in C that such a recipe loses is not seen. Pieces and results take no such value.
+The client tries the recipe if it leaves out an attribute, and sends the public ones that the trial lacks beside it. A private list of readings that `__reduce__` left out still came empty, which was a wrong answer.
+So whatever the trial lacks or has otherwise now goes too, if all of that is plain data. Beside a handle or a kept hash it does not: a flag that says "opened" would then be a lie.
+State in C that such a recipe loses is not seen. Pieces and results take no such value.
 
 ## Functions and classes that the job makes
 

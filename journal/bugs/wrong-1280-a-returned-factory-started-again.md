@@ -10,6 +10,7 @@ A bound method and the module `random` passed for definitions, which hold no sta
 **Fix.** A global whose description could hide a change now counts as changed, and so do those two. The function then stays in the cluster, and says so when it is called.
 Comparing such objects by their pickles would keep more functions, but would cost every job a copy of its arrays and models before it runs.
 
-The Decimal context and the generator behind `np.random.rand` belong to the process. A returned function uses the client's, as any other code there does.
+The Decimal context was missed at first: after `getcontext().prec = 5` in the job, `lambda x: x / 3` gave 28 digits. A function that computes now stays in the cluster if the job has left its context changed.
+To set the client's context instead would change all the caller's later sums. The generator behind `np.random.rand` belongs to the process, and a returned function uses the client's.
 
 **Test.** `test_a_factory_does_not_start_again_from_the_clients_state` in `tests/client/test_returning.py`.

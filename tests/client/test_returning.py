@@ -7,6 +7,7 @@ import collections
 import copy
 import dataclasses
 import datetime
+import decimal
 import fractions
 import functools
 import ipaddress
@@ -465,6 +466,27 @@ def test_a_factory_does_not_start_again_from_the_clients_state(notebook, source,
     assert numbers == notebook.module.job(notebook.rows)
     with pytest.raises(chunkwise.Refused, match="stayed in the cluster"):
         numbers["new"]
+
+
+def test_a_function_does_not_compute_in_another_decimal_context(notebook):
+    notebook.run(
+        """import collections, decimal
+def job(rows, context, as_factory=False):
+    with decimal.localcontext(prec=3):
+        decimal.Decimal(1) / 3
+    for name, setting in context.items():
+        setattr(decimal.getcontext(), name, setting)
+    if as_factory:
+        return collections.defaultdict(lambda: decimal.Decimal(1) / 3), lambda x: x
+    return lambda x: x / 3"""
+    )
+    run, one = functools.partial(notebook.table.run, notebook.module.job), decimal.Decimal(1)
+    assert run(context={})(one) == one / 3
+    for context in {"prec": 5}, {"rounding": decimal.ROUND_UP}:
+        with pytest.raises(chunkwise.InvalidInput, match="the job's Decimal context"):
+            run(context=context)
+    thirds, same = run(context={"prec": 5}, as_factory=True)
+    assert same(str(thirds["new"])) == "0.33333"
 
 
 def test_a_function_comes_back_beside_globals_that_hide_no_change(notebook):

@@ -1,7 +1,10 @@
 """A value of each row of the table of types acts the same on the other side of every border."""
 
 import inspect
+import io
+import pickle
 import re
+import threading
 from pathlib import Path
 
 import looks
@@ -11,6 +14,7 @@ from package_samples import HEAD, OTHERS, SMALL, behaviour, sample
 from test_package_jobs import cluster, txns  # noqa: F401
 
 import chunkwise
+from chunkwise.packing.package_values import _checked_recipe
 from chunkwise.packing.support import rows
 
 PRELUDE, BOTH_WAYS, ONE_WAY = re.split(
@@ -92,6 +96,26 @@ def test_a_value_of_pandas_is_sent_with_an_added_attribute(txns, made):  # noqa:
     value = eval(made, vars(pytest.importorskip("pandas")).copy())
     value._tag = "EUR"
     assert txns.run(lambda rows, value: value._tag, value=value) == "EUR"
+
+
+class Meter:
+    """As a package may write it."""
+
+    def __init__(self, unit):
+        self.unit, self._readings, self._lock = unit, [], threading.Lock()
+
+    def __reduce__(self):
+        return Meter, (self.unit,)
+
+
+def test_a_class_with_no_row_keeps_the_data_that_its_own_pickle_resets():
+    class Sender(pickle.Pickler):
+        def reducer_override(self, part):
+            return _checked_recipe(part) if type(part) is Meter else NotImplemented
+
+    (meter := Meter("kWh"))._readings.append(1.5)
+    Sender(sent := io.BytesIO()).dump(meter)
+    assert pickle.loads(sent.getvalue())._readings == [1.5]
 
 
 def test_a_returned_time_that_its_zone_skips_is_refused(txns):  # noqa: F811

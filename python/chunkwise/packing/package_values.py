@@ -12,6 +12,7 @@ import importlib
 import io
 import pickle
 import sys
+import threading
 import weakref
 from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType
@@ -20,6 +21,7 @@ from typing import Any
 from ..errors import Refused
 from .packages import imported_package, module_of, package_of
 from .sets import unusual_layout
+from .support.crossing import PLAIN_CONTAINERS, SCALARS
 from .support.hashes import keeps_hash, pickles_its_hash
 from .support.members import base_in_package, own_members, set_state, state_of
 from .support.of_packages import closure, frame_as, seeded_as, set_with_layout
@@ -43,6 +45,8 @@ from .support.recipes import (
 from .support.rows import fill_extras, is_plain_class, own_pickle, recipe_of, row_of, with_extras
 
 _ATOMS = {type(None), bool, int, str, bytes, tuple, pickle.PickleBuffer}
+_LOCKS = type(threading.Lock()), type(threading.RLock())
+_DEEPEST_PLAIN = 6
 _SMALL_BASE_BYTES = 16 << 20
 _OF_SUPPORT = {
     id(each)
@@ -159,21 +163,39 @@ def _can_pickle(part: Any) -> bool:
     return True
 
 
+def _is_plain(part: Any, depth: int = 0) -> bool:
+    if type(part) not in PLAIN_CONTAINERS or depth == _DEEPEST_PLAIN:
+        return type(part) in SCALARS
+    inner = [*part, *part.values()] if type(part) is dict else part
+    return all(_is_plain(each, depth + 1) for each in inner)
+
+
+def _changed_data(value: Any, made: dict[str, Any]) -> list[Any]:
+    """The attributes that its copy has otherwise. None of them, unless all are plain data: they may
+    describe a handle or a hash that the copy has made for itself."""
+    changed = [(n, part) for n, part in state_of(value) if made.get(n, made) is not part]
+    changed = [(n, part) for n, part in changed if type(part) not in _LOCKS]
+    if keeps_hash(type(value)) or not all(_is_plain(part) for _, part in changed):
+        return []
+    return [(n, part) for n, part in changed if n not in made or repr(made[n]) != repr(part)]
+
+
 def _checked_recipe(value: Any) -> Any:
     """For a package's class that has no row, and its own way to be pickled. That is tried here, and
-    the public attributes that it loses go beside it."""
-    public = [entry for entry in state_of(value) if not str(entry[0]).startswith("_")]
-    if not public or isinstance(recipe := own_pickle(value), str) or len(recipe) > 5:
+    what it loses goes beside it: public attributes, and plain data."""
+    if not (own := state_of(value)) or isinstance(recipe := own_pickle(value), str):
         return NotImplemented
     state = recipe[2] if len(recipe) > 2 and type(recipe[2]) is dict else {}
-    if not (left_out := [(n, part) for n, part in public if n not in state and _can_pickle(part)]):
+    left_out = [(n, part) for n, part in own if state.get(n, state) is not part]
+    public = [(n, v) for n, v in left_out if not str(n).startswith("_") and _can_pickle(v)]
+    if len(recipe) > 5 or not (public or any(_is_plain(part) for _, part in left_out)):
         return NotImplemented
     try:
         made = dict(state_of(vars(copy)["_reconstruct"](value, None, *recipe)))
     except Exception:  # The cluster will say so.
         return NotImplemented
-    lost = [entry for entry in left_out if entry[0] not in made]
-    return with_extras(own_pickle(value), lost) if lost else NotImplemented
+    lost = dict(_changed_data(value, made)) | {n: part for n, part in public if n not in made}
+    return with_extras(own_pickle(value), [*lost.items()]) if lost else NotImplemented
 
 
 def _as_it_is(_value: Any) -> Any:

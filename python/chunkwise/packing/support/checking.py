@@ -75,7 +75,12 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
         watch_originals(sent, returnable_modules())
         is_unchanged = functools.partial(_is_unchanged, expected, definitions, _sizes(variables))
         sent_job = SentJob(
-            definitions, expected["names"], _lost_hashes, hashes_texts_alike, is_unchanged
+            definitions,
+            expected["names"],
+            _lost_hashes,
+            hashes_texts_alike,
+            is_unchanged,
+            functools.partial(_is_current_context, expected["decimal"]),
         )
         for listing in expected["listings"].items():
             list_as(*listing)
@@ -128,6 +133,14 @@ def _is_unchanged(expected: dict[str, Any], definitions: list[Any], sizes: list[
         facts = describe(definitions, variables, {}, plain=plain_unless_hidden).facts
         return bool(facts.items() <= expected["facts"].items())
     return False
+
+
+def _is_current_context(settings: dict[str, Any]) -> bool:
+    """But for its flags, which no calculation reads."""
+    context = decimal.getcontext()
+    if {signal for signal, is_on in context.traps.items() if is_on} != {*settings["traps"]}:
+        return False
+    return all(getattr(context, n) == v for n, v in settings.items() if type(v) is not list)
 
 
 def _hides_changes(value: Any) -> bool:

@@ -143,6 +143,12 @@ def only_reads(code: CodeType) -> bool | None:
     return not stores and attributes <= _ONLY_READING
 
 
+def computes(code: CodeType) -> bool:
+    """Whether it does more than move and compare values."""
+    steps = (step for each in (code, *codes_within(code)) for step in dis.get_instructions(each))
+    return any(step.opname.startswith(("BINARY_OP", "CALL", "FORMAT", "UNARY")) for step in steps)
+
+
 def is_constant(function: Any, reading: Callable[[Any], bool | None], depth: int = 0) -> bool:
     """Whether it uses no variable that holds state, except to read a plain container."""
 

@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 from .crossing import PLAIN_CONTAINERS, ROOM, SCALARS, Crossing
 from .hashes import LostHashes, keeps_hash
 from .local_definitions import (
+    computes,
     fill_cell,
     fill_function,
     globals_named_by,
@@ -72,6 +73,7 @@ class SentJob(NamedTuple):
     lost_hashes: LostHashes
     hashes_texts_alike: bool
     is_unchanged: Callable[[], bool]  # Whether its modules and classes still are the client's.
+    has_same_context: Callable[[], bool]  # Likewise, of Decimals.
 
 
 def sent_definition() -> None:
@@ -151,7 +153,7 @@ class Returner:
     def __init__(self, of_driver: Way, sent: SentJob | None, has_source: bool) -> None:
         self.has_made_class = False
         self._of_driver, self._has_source = of_driver, has_source
-        self._sent = sent or SentJob([], [], LostHashes([]), False, bool)
+        self._sent = sent or SentJob([], [], LostHashes([]), False, bool, lambda: True)
         self._defined = dict(zip(map(id, self._sent.definitions), self._sent.names))
         self._ways: dict[type, Way] = {}
         self._crosses = Crossing(self._parts_of)
@@ -368,7 +370,9 @@ class Returner:
                 fill_function,
             )
         if not takes_no_arguments(function):
-            raise TypeError(f"it holds {function.__qualname__}, which the client could not run")
+            why = " in the job's Decimal context" * self._needs_jobs_context(function)
+            name = function.__qualname__
+            raise TypeError(f"it holds {name}, which the client could not run{why}")
         # Most often it is a `defaultdict`'s factory, which may never be called again.
         gone = functools.partial, (NotImplemented, function.__qualname__)
         return self._as_constant(function) or gone
@@ -386,6 +390,9 @@ class Returner:
     def _has_same_globals(self) -> bool:
         return self._sent.is_unchanged()
 
+    def _needs_jobs_context(self, function: Any) -> bool:
+        return not self._sent.has_same_context() and computes(function.__code__)
+
     def _place_of(self, code: CodeType) -> Any:
         if id(code) not in self._places:
             definition = self._outer_definitions.get(id(code))
@@ -396,7 +403,7 @@ class Returner:
         """Whether the client can make a function that does just the same."""
         if id(function) in self._defined:
             return True
-        if not self._place_of(function.__code__):
+        if not self._place_of(function.__code__) or self._needs_jobs_context(function):
             return False
         parts = *(function.__closure__ or ()), *_members_of_function(function).values()
         if not all(map(self._crosses, parts)):
