@@ -10,10 +10,11 @@ import re
 import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from types import CodeType
 from typing import Any
 
 from ..errors import Refused
-from .sources import Definition, FunctionNode, code_objects, first_line, nodes_in
+from .sources import Definition, FunctionNode, children_of, code_objects, first_line, nodes_in
 
 CLASSES_FILENAME = "<classes>"
 # The annotations that mean something to a dataclass, and so must be evaluated.
@@ -22,6 +23,13 @@ _LOADS_IN_CLASS = (
     "LOAD_NAME",
     "LOAD_FROM_DICT_OR_GLOBALS",
 )  # The second for 3.14's annotations.
+_NAMING = {
+    dis.opmap[name]: name
+    for name in (*_LOADS_IN_CLASS, "DELETE_GLOBAL", "LOAD_GLOBAL", "STORE_GLOBAL", "STORE_NAME")
+    if name in dis.opmap
+}
+_NAMED = ast.Name, ast.Attribute
+_ANNOTATED = ast.arg, ast.AsyncFunctionDef, ast.FunctionDef
 
 Edit = tuple[ast.expr | ast.stmt, str]  # A node, and the text to put in its place.
 
@@ -70,9 +78,9 @@ def annotations_in(nodes: Iterable[ast.AST]) -> Iterator[ast.expr]:
     for node in nodes:
         if isinstance(node, ast.ClassDef):
             yield from (s.annotation for s in node.body if isinstance(s, ast.AnnAssign))
-        annotation = getattr(node, "annotation" if isinstance(node, ast.arg) else "returns", None)
-        if annotation is not None:
-            yield annotation
+        elif isinstance(node, _ANNOTATED):
+            if annotation := node.annotation if isinstance(node, ast.arg) else node.returns:
+                yield annotation
 
 
 def _quote_annotations(root: FunctionNode, setting: Setting) -> Iterator[Edit]:
@@ -239,13 +247,21 @@ def absolute_imports(root: FunctionNode, package: str | None) -> Iterator[Edit]:
             yield node, ast.unparse(ast.ImportFrom(name, node.names, 0))
 
 
+def _named_steps(code: CodeType) -> Iterator[tuple[str, str]]:
+    """Each operation that takes a name, with that. `dis` is far slower."""
+    high = 0
+    for operation, low in zip(code.co_code[::2], code.co_code[1::2]):
+        if name := _NAMING.get(operation):
+            yield name, code.co_names[(high | low) >> (name == "LOAD_GLOBAL")]
+        high = (high | low) << 8 if operation == dis.EXTENDED_ARG else 0
+
+
 def _global_names(filename: str, tree: ast.Module) -> tuple[tuple[str, ...], frozenset[str]]:
     used: dict[str, None] = {}
     rebound = set()
     for code in code_objects(compile(tree, filename, "exec", dont_inherit=True)):
         own = {"__name__", "__annotations__"}  # Of a class's body.
-        for instruction in dis.get_instructions(code):
-            operation, name = instruction.opname, instruction.argval
+        for operation, name in _named_steps(code):
             if operation == "STORE_NAME":
                 own.add(name)
             elif operation == "LOAD_GLOBAL" or (operation in _LOADS_IN_CLASS and name not in own):
@@ -257,14 +273,22 @@ def _global_names(filename: str, tree: ast.Module) -> tuple[tuple[str, ...], fro
 
 
 def _paths(tree: ast.AST) -> Iterator[tuple[str, ...]]:
-    for node in ast.iter_child_nodes(tree):
-        path = _attribute_path(node) if isinstance(node, ast.expr) else ()
-        yield from [path] if path else _paths(node)
+    waiting = [tree]
+    while waiting:
+        node = waiting.pop()
+        if isinstance(node, _NAMED) and (path := _attribute_path(node)):
+            yield path
+        else:
+            waiting += children_of(node)[::-1]
+
+
+@functools.cache
+def _worded(kind: type[ast.AST]) -> list[str]:
+    return [name for name in ("id", "attr", "name", "value", "arg") if name in kind._fields]
 
 
 def words_in(tree: ast.AST) -> Iterator[str]:
-    fields = "id", "attr", "name", "value", "arg"
-    held = (getattr(node, field, None) for node in nodes_in(tree) for field in fields)
+    held = [getattr(node, name, None) for node in nodes_in(tree) for name in _worded(type(node))]
     yield from re.findall(r"\w+", " ".join([text for text in held if isinstance(text, str)]))
 
 

@@ -34,10 +34,24 @@ def code_objects(code: CodeType) -> Iterator[CodeType]:
             yield from code_objects(constant)
 
 
+def children_of(node: ast.AST) -> list[ast.AST]:
+    children: list[Any] = []
+    for name in node._fields:
+        if type(part := getattr(node, name, None)) is list:
+            children += [each for each in part if isinstance(each, ast.AST)]
+        elif isinstance(part, ast.AST):
+            children.append(part)
+    return children
+
+
 @functools.lru_cache(maxsize=1024)
 def nodes_in(tree: ast.AST) -> tuple[ast.AST, ...]:
-    """`ast.walk`, which takes longer than parsing, once for each tree. No tree is ever changed."""
-    return tuple(ast.walk(tree))
+    """As `ast.walk`, which takes longer than parsing. No tree is ever changed."""
+    nodes = [tree]
+    for node in nodes:
+        if node._fields:
+            nodes += children_of(node)
+    return tuple(nodes)
 
 
 def _functions_in(tree: ast.AST) -> list[FunctionNode]:
