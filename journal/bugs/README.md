@@ -247,7 +247,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-1012: Retention deleted records whose time was a mark for "none"](loss-1012-retention-deleted-marks-for-no-time.md)
 - [loss-1013: A load into a new table dropped rows that shared a key](loss-1013-a-load-dropped-rows-of-one-key.md)
 - [file-1014: A float32 in a folder's name, and two ambiguous names in Parquet](file-1014-float32-and-names-in-parquet.md)
-- [promise-1481: A restore accepts a mistyped owner (open)](promise-1481-a-mistyped-owner.md)
+- [promise-1481: A restore accepts a mistyped owner](promise-1481-a-mistyped-owner.md)
 
 ## What might be the last copy was removed, or went unchecked
 
@@ -568,7 +568,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 ## Slow was taken for dead, or a wait had no end
 
 - [hang-1031, hang-1032: A lost zone, or one slow node, stopped all writes](hang-1031-a-minority-stopped-all-writes.md)
-- [hang-1480: Clients return to a slow node every five seconds (open)](hang-1480-clients-return-to-a-slow-node.md)
+- [hang-1480: Clients return to a slow node every five seconds](hang-1480-clients-return-to-a-slow-node.md)
 - [hang-1482: Nothing is balanced while a zone is silent (open)](hang-1482-no-balance-while-a-zone-is-silent.md)
 - [hang-1033: A leader on a slow link kept its post](hang-1033-a-leader-on-a-slow-link.md)
 - [hang-1034: Cutting some of the leader's connections stalled writes for 6 s](hang-1034-stuck-connections.md)

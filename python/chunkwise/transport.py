@@ -41,6 +41,7 @@ SLOWEST_BYTES_PER_SECOND = 10e6
 REPLY_GRACE = 0.25  # For a node's own "time is up", which names the cause, to arrive.
 LAST_REPLY_GRACE = 2.0
 SUSPICION = 5.0  # How long a node that failed is tried last.
+MAX_SUSPICION = 80.0  # For one that wastes a request's time whenever it is forgiven.
 MAX_PAUSE = 0.25
 MOMENT = 0.1  # An attempt with less time left may fail for that alone.
 MAX_IDLE_CONNECTIONS = 64  # For each node.
@@ -75,6 +76,24 @@ class Attempt:
     waited: float = 0.0  # Seconds that earlier attempts took.
     began: int | None = None  # For a change, an epoch from before its first attempt.
     has_more_time: bool = False  # To wait for a save, in a further attempt.
+
+
+@dataclass(frozen=True)
+class _Failure:
+    """A node's last one."""
+
+    time: float = -math.inf
+    suspicion: float = SUSPICION
+
+    @property
+    def end(self) -> float:
+        return self.time + self.suspicion
+
+    def again(self, started: float, now: float, was_slow: bool) -> "_Failure":
+        if not was_slow or started > self.end + MAX_SUSPICION:
+            return _Failure(now)
+        longer = min(4 * self.suspicion, MAX_SUSPICION)
+        return _Failure(now, longer if started >= self.end else self.suspicion)
 
 
 class NodeFailure(Exception):
@@ -169,7 +188,7 @@ class Transport:
         self._lock = threading.Lock()
         self._addresses: list[str] = []
         self._turn = random.SystemRandom().randrange(1 << 16)
-        self._failed_at: dict[str, float] = {}
+        self._failures: dict[str, _Failure] = {}
         self._idle: dict[str, list[http.client.HTTPConnection]] = {}
         # By connection, since a node that is upgraded closes them.
         self._built_in = weakref.WeakKeyDictionary[http.client.HTTPConnection, str]()
@@ -286,8 +305,10 @@ class Transport:
                 else:
                     unanswered, cause = True, error
                     break
-            self._failed_at[attempt.address] = time.monotonic()
-            if time.monotonic() - started > share / 2:
+            was_slow = time.monotonic() - started > share / 2
+            last = self._failures.get(address, _Failure())
+            self._failures[address] = last.again(started, time.monotonic(), was_slow)
+            if was_slow:
                 share *= 2
             tried.add(attempt.address)
             if len(tried) >= len(self._addresses):
@@ -451,19 +472,17 @@ class Transport:
         In a large cluster it is rather one that has finished with this client's last request, so
         that a client has as many connections as requests at once, and its jobs stay compiled.
         """
-        forgiven = time.monotonic() - SUSPICION
+        now = time.monotonic()
+        suspects = {node: f.time for node, f in self._failures.copy().items() if now < f.end}
         with self._lock:
             while self._familiar:
                 node = self._familiar.pop()
-                if node not in tried and self._failed_at.get(node, forgiven) <= forgiven:
+                if node not in tried and node not in suspects:
                     return node
             self._turn += 1
             start = self._turn % len(self._addresses)
             in_turn = self._addresses[start:] + self._addresses[:start]
-        return min(
-            in_turn,
-            key=lambda node: (node in tried, max(self._failed_at.get(node, forgiven), forgiven)),
-        )
+        return min(in_turn, key=lambda node: (node in tried, suspects.get(node, -math.inf)))
 
     def _connect(self, address: str, patience: float) -> http.client.HTTPConnection:
         self.require_open()

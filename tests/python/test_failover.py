@@ -9,7 +9,7 @@ import urllib.parse
 
 import chunkwise
 import pytest
-from chunkwise.transport import Transport
+from chunkwise.transport import Transport, _Failure
 
 TABLE = {"name": "t", "columns": {"id": "int"}, "key": ["id"], "id": "01"}
 HANG_UP = "hang up"
@@ -237,3 +237,15 @@ def test_a_job_that_was_lost_from_sight_is_still_cancelled(scripted):
         job.result()
     job.cancel()
     assert len(requests) == 3
+
+
+def test_a_node_that_keeps_wasting_time_is_forgiven_ever_later():
+    failure, pauses = _Failure(), []
+    for _ in range(4):
+        started = max(failure.end, 0) + 1
+        # Two requests meet it at once.
+        failure = failure.again(started, started + 2, True).again(started, started + 2, True)
+        pauses.append(failure.suspicion)
+    assert pauses == [5, 20, 80, 80]
+    assert failure.again(failure.end, failure.end, was_slow=False).suspicion == 5
+    assert failure.again(failure.end + 100, failure.end + 102, was_slow=True).suspicion == 5

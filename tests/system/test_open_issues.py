@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 from local_cluster import LocalCluster, find_program, node_environment, wait_until
@@ -78,11 +77,3 @@ def test_a_node_outlives_a_hangup(tmp_path):
         assert answers(cluster)
     finally:
         cluster.destroy()
-
-
-@pytest.mark.known_issue("promise-1481", raises=AssertionError)
-def test_a_mistyped_owner_stops_a_restore(start_cluster):
-    cluster = start_cluster(1, node_memory_bytes="256M")
-    place = Path(__file__).parent / "stored_backups/0.4-a-users-table"
-    refusal = cluster.command("restore", place, "--owner", "own==ann", check=False)
-    assert "--owner takes TABLE=USER" in refusal.stderr

@@ -131,9 +131,11 @@ def test_an_old_table_with_two_administrators_needs_its_owner(start_cluster, tmp
     (place / "backup.json").write_text(json.dumps(sealed))
     cluster = start_cluster(1, node_memory_bytes="256M")
     assert "which of ann, bob made" in cluster.command("restore", place, check=False).stderr
-    for wrong in "payments", "payments=cy", "refunds=bob":
+    for wrong in "payments", "payments=cy", "refunds=bob", "payments==bob":
         refusal = cluster.command("restore", place, "--owner", wrong, check=False)
         assert "--owner takes TABLE=USER" in refusal.stderr
+    both = "--owner=payments=ann", "--owner=payments=bob"
+    assert "two users" in cluster.command("restore", place, *both, check=False).stderr
     assert cluster.connect().tables() == []
     cluster.command("restore", place, "--owner", f"payments={owner}")
     with closing((api := Api(cluster)).connection):

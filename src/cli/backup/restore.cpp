@@ -60,7 +60,8 @@ std::string administrator_of(const std::string& table, const Json& users) {
 Json choose_owners(const BackupListing& backup, const std::vector<std::string>& assignments) {
   Json owners = Json::object();
   for (const std::string& assignment : assignments) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(assignment, '=');
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(assignment, absl::MaxSplits('=', 1));
     const auto& [table, owner] = parts;
     const auto is_owner = [&](const Json& user) { return user.at("name") == parts.second; };
     if (assignment == table || !backup.tables.contains(table) ||
@@ -70,7 +71,9 @@ Json choose_owners(const BackupListing& backup, const std::vector<std::string>& 
                   "backup, not '{}'",
                   assignment);
     }
-    owners[table] = owner;
+    if (owners.emplace(table, owner).first.value() != owner) {
+      throw Error(ErrorCode::kInvalidInput, "--owner names two users for the table '{}'", table);
+    }
   }
   for (const auto& [name, table] : backup.tables) {
     if (owners.contains(name)) continue;
