@@ -12,11 +12,15 @@
 #include "base/text.h"
 #include "io/posix.h"
 #include "io/task.h"
+#include "worker/folder_watch.h"
 
 namespace chunkwise::worker {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The kernel says nothing of a mount, or of a write through a hard link in another folder.
+constexpr size_t kLooksToSeeAll = 60;
 
 // The others are made on each machine, or come in packages that a machine may lack.
 bool is_module(std::string_view name, bool is_folder) {
@@ -52,12 +56,12 @@ bool is_same_everywhere(std::string_view record) {
          record.find(".dist-info/") == record.npos;
 }
 
-uint64_t add_touches(uint64_t sum, const fs::path& path) {
+uint64_t touches_of(const fs::path& path) {
   struct stat status{};
   std::ignore = stat(path.c_str(), &status);
   const std::array<int64_t, 4> facts{static_cast<int64_t>(status.st_ino), status.st_size,
                                      status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-  return checksum({reinterpret_cast<const char*>(facts.data()), sizeof facts}, sum);
+  return checksum({reinterpret_cast<const char*>(facts.data()), sizeof facts});
 }
 
 // What the node cannot read, its jobs cannot either. But a shortage says nothing of the file.
@@ -68,14 +72,10 @@ void pass_over(const Error& error) {
 }  // namespace
 
 LibraryFiles::Edition LibraryFiles::look() {
-  uint64_t touches = 0;
-  for (const fs::path& path : watched_) {
-    touches = add_touches(touches, path);
-  }
-  if (edition_ && touches == touches_) return *edition_;
+  if (is_untouched() && edition_) return *edition_;
   edition_.reset();
   watched_.clear();
-  touches_ = 0;
+  heard_folders_.clear();
   packages_.clear();
   Edition edition;
   for (const std::string& folder : zone_folders_) {
@@ -94,9 +94,28 @@ LibraryFiles::Edition LibraryFiles::look() {
   return *(edition_ = edition);
 }
 
+bool LibraryFiles::is_untouched() {
+  const uint64_t changes = count_folder_changes();
+  const bool has_news = std::exchange(changes_heard_, changes) != changes;
+  size_t turn = ++looks_;
+  return std::ranges::all_of(watched_, [&](const Watched& each) {
+    const bool is_due = has_news || ++turn % kLooksToSeeAll == 0 || !each.is_heard;
+    return !is_due || touches_of(each.path) == each.touches;
+  });
+}
+
 // Each path is noted before it is read, so a change meanwhile shows at the next look.
+void LibraryFiles::note(const fs::path& path) {
+  bool is_heard = heard_folders_.contains(path.parent_path());
+  if (std::error_code error; is_heard && fs::is_symlink(path, error)) {
+    is_heard = watch_folder(fs::canonical(path, error).parent_path());
+  }
+  watched_.push_back({path, touches_of(path), is_heard});
+}
+
 std::set<fs::path> LibraryFiles::list(const fs::path& folder) {
-  touches_ = add_touches(touches_, watched_.emplace_back(folder));
+  if (watch_folder(folder)) heard_folders_.insert(folder);
+  note(folder);
   std::error_code error;
   std::set<fs::path> paths;
   for (fs::directory_iterator each(folder, error), end; each != end; each.increment(error)) {
@@ -108,7 +127,7 @@ std::set<fs::path> LibraryFiles::list(const fs::path& folder) {
 }
 
 std::string LibraryFiles::read(const fs::path& file) {
-  touches_ = add_touches(touches_, watched_.emplace_back(file));
+  note(file);
   auto contents = capture([&] { return posix::read_file(file).value_or(""); });
   if (!contents.ok()) pass_over(contents.error());
   return contents.ok() ? contents.take() : "";

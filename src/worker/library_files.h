@@ -40,6 +40,14 @@ class LibraryFiles {
   const std::vector<std::string>& packages() const { return packages_; }
 
  private:
+  struct Watched {
+    std::filesystem::path path;
+    uint64_t touches = 0;   // A checksum of what stat said of it.
+    bool is_heard = false;  // The kernel tells of its changes.
+  };
+
+  bool is_untouched();
+  void note(const std::filesystem::path& path);
   std::set<std::filesystem::path> list(const std::filesystem::path& folder);
   std::string read(const std::filesystem::path& file);
   uint64_t read_packages(const std::filesystem::path& folder);
@@ -52,8 +60,10 @@ class LibraryFiles {
   Folders zone_folders_;
   Folders package_folders_;
   std::vector<std::string> packages_;
-  std::vector<std::filesystem::path> watched_;
-  uint64_t touches_ = 0;  // A checksum of what stat says of those.
+  std::vector<Watched> watched_;
+  std::set<std::filesystem::path> heard_folders_;
+  uint64_t changes_heard_ = 0;
+  size_t looks_ = 0;
   std::optional<Edition> edition_;
 };
 
