@@ -283,12 +283,12 @@ def _paths(tree: ast.AST) -> Iterator[tuple[str, ...]]:
 
 
 @functools.cache
-def _worded(kind: type[ast.AST]) -> list[str]:
-    return [name for name in ("id", "attr", "name", "value", "arg") if name in kind._fields]
+def _worded(fields: tuple[str, ...]) -> list[str]:
+    return [name for name in ("id", "attr", "name", "value", "arg") if name in fields]
 
 
 def words_in(tree: ast.AST) -> Iterator[str]:
-    held = [getattr(node, name, None) for node in nodes_in(tree) for name in _worded(type(node))]
+    held = [getattr(node, name, None) for node in nodes_in(tree) for name in _worded(node._fields)]
     yield from re.findall(r"\w+", " ".join([text for text in held if isinstance(text, str)]))
 
 

@@ -37,7 +37,7 @@ def code_objects(code: CodeType) -> Iterator[CodeType]:
 def children_of(node: ast.AST) -> list[ast.AST]:
     children: list[Any] = []
     for name in node._fields:
-        if type(part := getattr(node, name, None)) is list:
+        if isinstance(part := getattr(node, name, None), list):
             children += [each for each in part if isinstance(each, ast.AST)]
         elif isinstance(part, ast.AST):
             children.append(part)
