@@ -84,7 +84,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-544: A loop over the records of two tables did not end](hang-544-records-lost-their-columns.md)
 - [wrong-923: A node that had not joined gave an empty audit record](wrong-923-an-empty-audit-from-a-starting-node.md)
 - [hang-1030: Rule objects that call rules crashed the driver](hang-1030-rules-that-call-rules.md)
-- [hang-1037: An imported helper brings a large result to the driver (open)](hang-1037-an-imported-helper-gathers-a-result.md)
+- [hang-1037: An imported helper brings a large result to the driver](hang-1037-an-imported-helper-gathers-a-result.md)
+- [wrong-1500: A loop over a constant set went in another order](wrong-1500-a-loop-over-a-constant-set.md)
 
 ## A name or value changed as it travelled
 

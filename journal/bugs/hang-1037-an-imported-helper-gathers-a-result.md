@@ -4,8 +4,8 @@ Found by an independent tester (a model).
 
 **How it showed.** A `save` of a million dicts got `LimitExceeded` with `job_memory_bytes` at 250M, as its comprehension called a helper from another file. With the helper beside it, the save worked.
 
-**Cause.** Once a job's source spans files, `hook_give` in `frontend/remote/hooks.cpp` fills every stand-in that it is given, whether or not the other file's code gets it. `explain` says "brought to the driver for code in another file".
+**Cause.** Each module had a flow of its own. Once a job's source spanned files, a hook filled every stand-in that left a function, whether or not the other file's code got it.
 
-**Fix.** Open, and none was tried.
+**Fix.** One flow covers all of a job's modules.
 
-**Test.** `test_an_imported_helper_leaves_a_large_result_in_the_cluster` in `tests/system/test_open_issues.py` is an expected failure. It reads the plan on a small table.
+**Test.** `tests/differential/test_modules.py` moves each definition of a job into a module of its own, and requires the same plan.

@@ -26,6 +26,7 @@
 #include "frontend/interrupt.h"
 #include "frontend/lower/whole_records.h"
 #include "frontend/memory_alarm.h"
+#include "frontend/remote/holders.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "pass/consumer.h"
@@ -215,6 +216,7 @@ class Job {
         StandIn::of(value)->fill("its order in the job's result", kSortInstead);
       }
       value = real_object(value, "the job's result");
+      if (PyIter_Check(value.ptr()) == 0) fill_all_within(value, "the job's result");
       // A lazy result would need the table after the job has ended.
       if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
         value = Models::get().helper("to_list")(value);

@@ -154,6 +154,15 @@ py::object caller_of(py::handle frame) {
       reinterpret_cast<PyObject*>(PyFrame_GetBack(reinterpret_cast<PyFrameObject*>(frame.ptr()))));
 }
 
+bool is_called_directly(py::handle frame) {
+#if PY_VERSION_HEX >= 0x030C0000
+  const _PyInterpreterFrame* const previous = data_of_frame(frame)->previous;
+  return previous != nullptr && previous->owner != FRAME_OWNED_BY_CSTACK;
+#else
+  return !data_of_frame(frame)->is_entry;
+#endif
+}
+
 bool is_frame_of(py::handle generator, py::handle frame) {
   return PyGen_Check(generator.ptr()) && data_of_generator(generator) == data_of_frame(frame);
 }

@@ -79,4 +79,8 @@ bool is_frame_of(py::handle generator, py::handle frame);
 py::object running_frame();
 py::object caller_of(py::handle frame);
 
+// Whether its caller's bytecode called the frame's function, with no C code between them. CPython
+// makes some such calls through C too.
+bool is_called_directly(py::handle frame);
+
 }  // namespace chunkwise

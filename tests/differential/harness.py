@@ -138,9 +138,10 @@ def varied(seed):
 
 
 def split(source, table=None, function="job", parameters=None, **options):
-    """One run. `without` lists the optimisations to switch off."""
+    """One run. `without` lists the optimisations to switch off, and `modules` has the source of
+    those that the job imports."""
     request = dict(native=True, piece_records=100, seed=1, explain=False, python_minor=0)
-    request.update(threshold=NEVER_HELD, scale=1, **_usual)
+    request.update(threshold=NEVER_HELD, scale=1, modules={}, **_usual)
     request.update(
         options,
         source=textwrap.dedent(source),
@@ -181,8 +182,9 @@ def reference(module, source, table, function, parameters):
 
 
 def as_the_client_loads(pickled):
-    own = vars(sys.modules["job"]).items() if "job" in sys.modules else ()
-    return load_value(io.BytesIO(pickled), {("job", name): value for name, value in own})
+    modules = [name for name in sys.modules if name == "job" or name.startswith("job_")]
+    own = {(m, name): value for m in modules for name, value in vars(sys.modules[m]).items()}
+    return load_value(io.BytesIO(pickled), own)
 
 
 def answer_of(run):

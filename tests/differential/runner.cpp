@@ -64,7 +64,13 @@ py::dict describe(const JobOutcome& outcome) {
 }
 
 py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
-  const JobRequest job{.sources = {{"job", "job.py", request["source"].cast<std::string>()}},
+  std::vector<SourceUnit> sources;
+  for (const auto [name, text] : py::dict(request["modules"])) {
+    const auto module = name.cast<std::string>();
+    sources.push_back({module, module + ".py", text.cast<std::string>()});
+  }
+  sources.push_back({"job", "job.py", request["source"].cast<std::string>()});
+  const JobRequest job{.sources = std::move(sources),
                        .function = request["function"].cast<std::string>(),
                        .parameters = request["parameters"].cast<std::string>(),
                        .parameter_format = ParameterFormat::kPython,

@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 from local_cluster import LocalCluster, find_program, node_environment, wait_until
-from team_rules import is_large
 
 import chunkwise
 
@@ -44,16 +43,6 @@ def test_a_scan_of_a_whole_table_is_audited(cluster):
         db.users.grant("ann", "read", "t")
         list(ann.table("t").scan())
     assert db.audit(user="ann", table="t")
-
-
-def features(records):
-    return [dict(n=r.n, large=is_large(r)) for r in records]
-
-
-@pytest.mark.known_issue("hang-1037", raises=AssertionError)
-def test_an_imported_helper_leaves_a_large_result_in_the_cluster(cluster):
-    plan = cluster.connect().table("t").explain(features)
-    assert "stays in the cluster" in plan and "brought to the driver" not in plan, plan
 
 
 def answers(cluster):

@@ -126,11 +126,6 @@ std::unique_ptr<RecordStream> stream_of_copy(HeldEntries::Ptr copy, py::handle l
   return std::make_unique<CopyStream>(std::move(copy), std::array{list.ptr()}, ban);
 }
 
-bool goes_by_position(std::string_view name) {
-  return name == "reversed" || name == "zip" || name == "bisect" || name == "bisect_left" ||
-         name == "bisect_right";
-}
-
 py::object call_by_position(py::handle function, std::span<PyObject* const> arguments,
                             PyObject* names, bool is_started) {
   static const py::handle left = for_ever(library_object("bisect.bisect_left"));

@@ -9,9 +9,6 @@
 
 namespace chunkwise {
 
-// Whether a function of this last name may be one of those.
-bool goes_by_position(std::string_view name);
-
 // Goes through `copy` in place of a held list. The job starts again if that changes meanwhile.
 std::unique_ptr<RecordStream> stream_of_copy(HeldEntries::Ptr copy, py::handle list,
                                              const char* ban);

@@ -38,7 +38,7 @@ bool accepts(const Node& function, size_t positional, std::span<const std::strin
 
 }  // namespace
 
-Models::Models() : unit_(compile_unit({{.filename = "<chunkwise>", .text = kSource}}, {})) {
+Models::Models() : unit_(compile_unit({.filename = "<chunkwise>", .text = kSource})) {
   namespace_["__name__"] = "<chunkwise>";
   namespace_["__builtins__"] = hooked_builtins();
   namespace_["exact_sums"] = py::cpp_function(exact_sums_in);

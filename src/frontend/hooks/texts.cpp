@@ -44,11 +44,10 @@ bool only_reads(const std::string& operation) {
 
 bool is_plain_attribute(const Node& attribute) {
   const std::string& name = attribute.word("attr");
-  const auto may_be_held = [&](const auto& unit) { return unit->flow.marks_of("." + name) != 0; };
   return (current_run().schema.find(name) || only_reads(name) ||
           only_reads(std::string(last_name(attribute.at("value"))) + "." + name)) &&
          !among(name, {"format", "format_map"}) &&
-         std::ranges::none_of(current_run().source.units(), may_be_held);
+         !current_run().source.flow().attributes().contains(name);
 }
 
 bool could_tell(const Node& node) {
@@ -76,7 +75,7 @@ bool could_tell(const Node& node) {
 void follow(py::handle text, const py::object& code) {
   if (texts().by_code.size() >= kMostTexts) return;
   const auto unit =
-      compile_unit({{.filename = kFilename, .text = "lambda: (" + text_of(text) + "\n)"}}, {});
+      compile_unit({.filename = kFilename, .text = "lambda: (" + text_of(text) + "\n)"});
   const Node& function = unit->tree->nodes.front().at("body").at("value");
   // A comprehension is a generator function here.
   const auto tells = [](const Node& node) {

@@ -7,6 +7,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/lower/sharing.h"
+#include "frontend/remote/holders.h"
 #include "frontend/remote/lazy_entries.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
@@ -115,8 +116,10 @@ Lowerer::Sight Lowerer::sight_of_keys(VariableIndex index) const {
       is_only_indexed_from_now(nest_, result_.places[index], program_.variables[index].name)) {
     return Sight::kUnseen;
   }
-  if (spot.uses().searched || spot.uses().whole) return Sight::kSeen;
-  return spot.uses().may_be_more ? Sight::kSeemsUnseen : Sight::kUnseen;
+  const auto& [proved, guessed] = spot.uses();
+  if (proved.never(Use::kSearch) && proved.never(Use::kWhole)) return Sight::kUnseen;
+  return guessed.seems(Use::kSearch) || guessed.seems(Use::kWhole) ? Sight::kSeen
+                                                                   : Sight::kSeemsUnseen;
 }
 
 void Lowerer::describe_value(VariableIndex index) {
@@ -126,6 +129,8 @@ void Lowerer::describe_value(VariableIndex index) {
   }
   const py::object object = place.get();
   if (object && is_stand_in(object)) return describe_stand_in(index, object);
+  if (object && !draws_on_table(object))
+    fill_all_within(object, "a loop that uses its holder whole");
   Value value;
   std::string opaque;
   std::vector<const void*> mutables;

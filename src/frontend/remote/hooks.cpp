@@ -9,6 +9,8 @@
 #include "cpython/record_dicts.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
+#include "frontend/remote/followed.h"
+#include "frontend/remote/holders.h"
 #include "frontend/remote/operators.h"
 #include "frontend/remote/spot.h"
 #include "frontend/text_of.h"
@@ -17,63 +19,52 @@ namespace chunkwise {
 namespace {
 
 PyObject* hook_real(PyObject* /*module*/, PyObject* object) {
-  if (!is_stand_in(object)) return Py_NewRef(object);
-  return for_python([&] { return real_object(object, "a use that needs all of it"); });
+  if (!has_stand_in(object)) return Py_NewRef(object);
+  return for_python([&] { return real_throughout(object, "a use that needs all of it"); });
 }
 
-PyObject* hook_give(PyObject* /*module*/, PyObject* object) {
-  if (!is_stand_in(object)) return Py_NewRef(object);
+PyObject* hook_opened(PyObject* /*module*/, PyObject* object) {
   return for_python([&] {
-    if (current_run().source.is_spread()) return real_object(object, "code in another file");
+    fill_attributes(object, "a look at all of its object's attributes");
     return py::reinterpret_borrow<py::object>(object);
   });
 }
 
-// The flow has followed a function's result only to the calls that name it, and to the job's end.
-PyObject* hook_result(PyObject* module, PyObject* object) {
-  if (!is_stand_in(object)) return Py_NewRef(object);
+PyObject* hook_exposed(PyObject* /*module*/, PyObject* object) {
   return for_python([&] {
-    const py::object frame = running_frame();
-    if (caller_of(frame) && current_run().source.call_by_name(frame) == nullptr) {
-      return real_object(object, "a caller that does not name its function");
-    }
-    const StandIn* const result = StandIn::of(object);
-    if (result != nullptr && !caller_of(frame)) result->require_all_keys();
-    return checked(hook_give(module, object));
+    fill_all_within(object, "a copy of its object");
+    return py::reinterpret_borrow<py::object>(object);
   });
 }
 
-bool is_len(py::handle callee) {
-  static const py::handle length = for_ever(library_object("builtins.len"));
-  return callee.is(length);
+// The flow has followed a function's result only to some calls, and to the job's end.
+PyObject* hook_result(PyObject* /*module*/, PyObject* object) {
+  if (!has_stand_in(object)) return Py_NewRef(object);
+  return for_python([&] {
+    const py::object frame = running_frame();
+    if (caller_of(frame) ? !is_result_followed(frame) : !is_stand_in(object))
+      return real_throughout(object, caller_of(frame) ? "a library's code" : "the job's result");
+    const StandIn* const result = StandIn::of(object);
+    if (result != nullptr && !caller_of(frame)) result->require_all_keys();
+    return py::reinterpret_borrow<py::object>(object);
+  });
 }
 
-bool was_followed(py::handle callee, py::handle name) {
-  if (is_len(callee) || callee.ptr() == reinterpret_cast<PyObject*>(&PyBool_Type)) return true;
-  const bool bound = PyMethod_Check(callee.ptr());
-  PyObject* const function = bound ? PyMethod_GET_FUNCTION(callee.ptr()) : callee.ptr();
-  if (!PyFunction_Check(function)) return false;
-  const JobSource& source = current_run().source;
-  const Node* definition = source.definition_of(PyFunction_GET_CODE(function));
-  if (definition == nullptr || definition->word("name") != PyUnicode_AsUTF8(name.ptr()) ||
-      bound != (definition->enclosing_scope().kind == Syntax::kClassDef)) {
-    return false;
-  }
-  if (!source.is_spread()) return true;
-  const Node* caller = source.definition_of(
-      checked(reinterpret_cast<PyObject*>(PyFrame_GetCode(PyEval_GetFrame()))));
-  return caller != nullptr && caller->tree == definition->tree;
-}
-
-PyObject* call_on_real(PyObject* callee, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+// `site` has the callee and the call's number.
+PyObject* call_on_real(PyObject* site, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  PyObject* const callee = PyTuple_GET_ITEM(site, 0);
+  const std::span given(all, count + (names != nullptr ? PyTuple_GET_SIZE(names) : 0));
   return for_python([&] {
     std::vector<py::object> reals;
     std::vector<PyObject*> arguments;
-    for (Py_ssize_t i = 0; i < count + (names != nullptr ? PyTuple_GET_SIZE(names) : 0); ++i) {
-      arguments.push_back(reals.emplace_back(real_object(all[i], "a call")).ptr());
+    if (std::ranges::any_of(given, has_stand_in) &&
+        !are_fields_followed(callee, PyLong_AsSize_t(PyTuple_GET_ITEM(site, 1)))) {
+      for (PyObject* argument : given) {
+        arguments.push_back(reals.emplace_back(real_throughout(argument, "a call")).ptr());
+      }
     }
     return py::reinterpret_steal<py::object>(
-        PyObject_Vectorcall(callee, arguments.data(), count, names));
+        PyObject_Vectorcall(callee, reals.empty() ? all : arguments.data(), count, names));
   });
 }
 
@@ -82,10 +73,12 @@ PyObject* hook_callee(PyObject* /*module*/, PyObject* const* arguments, Py_ssize
   return for_python([&] {
     CW_CHECK(count == 2);
     // The arguments that follow may be the first stand-ins, so it is checked even without any.
-    if (running() == nullptr || was_followed(arguments[0], arguments[1])) {
+    if (running() == nullptr ||
+        are_arguments_followed(arguments[0], PyLong_AsSize_t(arguments[1]))) {
       return py::reinterpret_borrow<py::object>(arguments[0]);
     }
-    return checked(PyCFunction_New(&wrapper, arguments[0]));
+    const py::object site = checked(PyTuple_Pack(2, arguments[0], arguments[1]));
+    return checked(PyCFunction_New(&wrapper, site.ptr()));
   });
 }
 
@@ -97,8 +90,8 @@ struct Owner {
   static int assign(PyObject* self, PyObject* name, PyObject* value) {
     const py::handle object = NativeType<Owner>::of(self).object;
     auto given = py::reinterpret_borrow<py::object>(value);
-    if (is_stand_in(given) && !may_have_stand_in(object, text_of(name)))
-      given = real_object(given, "an attribute that other code may read");
+    if (has_stand_in(given) && !may_have_stand_in(object, text_of(name)))
+      given = real_throughout(given, "an attribute that other code may read");
     return PyObject_SetAttr(object.ptr(), name, given.ptr());
   }
 
@@ -156,7 +149,8 @@ void let_pprint_take_stand_ins() {
 
 void add_stand_in_hooks(const py::dict& builtins) {
   static std::array hooks = {method<hook_real>("<real>", METH_O),
-                             method<hook_give>("<give>", METH_O),
+                             method<hook_opened>("<opened>", METH_O),
+                             method<hook_exposed>("<exposed>", METH_O),
                              method<hook_result>("<result>", METH_O),
                              method<hook_callee>("<callee>", METH_FASTCALL),
                              method<hook_groups>("<groups>", METH_O),

@@ -1,10 +1,11 @@
 // The hooks that keep stand-ins from code which could tell them from the real thing. Each costs one
-// C call, and hands back anything that is no stand-in. flow.h says where they go.
+// C call, and hands back anything that is no stand-in. uses/flow.h says where they go.
 //
-//   <real>(x)             what x stands for, filled
-//   <give>(x)             the same if another unit might get it; else x
-//   <result>(x)           the same, or if it is returned to a call that does not name its function
-//   <callee>(f, name)     f if the flow followed its arguments; else f behind <real>
+//   <real>(x)             what x stands for, filled; or a small container, with those in it filled
+//   <result>(x)           the same if it is returned to a call that the flow did not follow it to
+//   <callee>(f, call)     f if the flow followed the call's arguments into it; else f behind <real>
+//   <opened>(o)           o, with its attributes filled, for `vars` and the like
+//   <exposed>(o)          o, with all that it reaches filled, for `asdict` and the like
 //   <owner>(o).a = x      o.a = x, behind <real> unless only followed code can read o.a
 //   <groups>(d.items())   for a dict of groups, its view with the stand-ins left in
 //   <operate>(op, a, b)   a op b, or what `a op= b` assigns to the variable a

@@ -5,8 +5,8 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "frontend/classes.h"
-#include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/remote/holders.h"
 #include "frontend/remote/stand_in.h"
 
 namespace chunkwise {
@@ -28,32 +28,70 @@ bool can_be_remote(py::handle object) {
          type.is(default_dict) || StandIn::of(object) != nullptr;
 }
 
-// What the flow calls the variable at `place`; empty if it is no variable.
-std::string flow_name(const Place& place, const std::string& name) {
-  if (place.is_fixed()) return "";
-  const py::handle owner = place.owner();
-  if (!owner) return name;
-  return may_have_stand_in(owner, place.name()) ? "." + place.name() : "";
+// A holder, as the flow knows it.
+struct Holder {
+  std::optional<SourceVariable> variable;  // None if no flow accounts for it,
+  bool is_result = false;                  // as for a model's result.
+};
+
+using Holders = std::map<Place, Holder>;
+
+// Looks at the attributes of an object of the job's, and at those of the objects in them.
+void add_attributes(py::handle owner, py::handle object, int depth, Holders& holders) {
+  if (!owner || !PyType_HasFeature(Py_TYPE(owner.ptr()), Py_TPFLAGS_HEAPTYPE)) return;
+  for (const auto& [name, value] : stored_attributes(owner)) {
+    if (value.is(object) && may_have_stand_in(owner, name))
+      holders.emplace(Place::attribute(owner, name), Holder{SourceVariable::attribute(name)});
+    if (depth > 1) add_attributes(value, object, depth - 1, holders);
+  }
 }
 
-// By the flow's names. A model's result has none, and "?" is one that no flow accounts for.
-std::map<Place, std::string> holders_on_stack(py::handle object) {
+Holders holders_on_stack(py::handle object) {
   const TableRun& run = current_run();
-  std::map<Place, std::string> holders;
-  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
-  for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
-    const py::object code = frame.attr("f_code");
-    const Node* function = run.source.definition_of(code);
-    const bool of_model = function != nullptr && Models::get().holds(*function);
+  Holders holders;
+  std::vector<Place> others;
+  for (py::object frame = running_frame(); frame; frame = caller_of(frame)) {
+    const Node* const home = run.source.home_of(frame);
     for (const auto& [name, place] : Place::all_in(frame)) {
-      if (!place.get().is(object)) continue;
-      const bool is_result = code.is(run.holding.code) &&
-                             run.holding.caller.is(frame.attr("f_back")) &&
-                             (name == "items" || name == "entries" || name == "counts");
-      holders.emplace(place, is_result ? "" : function == nullptr || of_model ? "?" : name);
+      if (!place.get().is(object)) {
+        others.push_back(place);
+      } else if (home != nullptr) {
+        holders.emplace(place, Holder{run.source.flow().variables().local(*home, name)});
+      } else {
+        const bool is_result = run.holding.code.is(frame.attr("f_code")) &&
+                               run.holding.caller.is(caller_of(frame)) &&
+                               (name == "items" || name == "entries" || name == "counts");
+        holders.emplace(place, Holder{.is_result = is_result});
+      }
     }
   }
+  constexpr int kDeepestOwner = 3;
+  for (const Place& place : others) {
+    if (object.ref_count() <= std::ssize(holders) + 1) break;
+    add_attributes(place.get(), object, kDeepestOwner, holders);
+  }
   return holders;
+}
+
+Holder holder_off_stack(const Place& place, const std::string& name) {
+  if (place.is_fixed() || place.is_slot()) return {};
+  if (place.is_cell()) return {SourceVariable::shared(name)};
+  if (!place.owner()) return {SourceVariable::global(name)};
+  if (!may_have_stand_in(place.owner(), place.name())) return {};
+  return {SourceVariable::attribute(place.name())};
+}
+
+// A model's result goes to the job's call, whose hook names the variable that it seems to be for.
+Uses uses_of_result() {
+  const TableRun& run = current_run();
+  const CollectionFlow& flow = run.source.flow();
+  if (const Node* home = run.source.home_of(run.holding.caller)) {
+    const SourceVariable variable = flow.variables().local(*home, run.holding.name);
+    if (flow.marks_of(variable) != 0) return {.guessed = flow.uses_of(variable).guessed};
+  }
+  Uses unknown;
+  unknown.guessed.expect(Use::kWhole);
+  return unknown;
 }
 
 }  // namespace
@@ -69,55 +107,29 @@ std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::stri
   const py::object object = place.get();
   if (!object || !can_be_remote(object) || run.banned.contains(kStandIns) || run.rare_feature)
     return std::nullopt;
-  std::map<Place, std::string> holders = holders_on_stack(object);
-  if (!holders.contains(place)) {
-    const std::string own = flow_name(place, name);
-    const bool is_local = place.is_slot() || place.is_cell();
-    if (own.empty() || place.is_slot() || (!is_local && run.source.is_spread()))
-      return std::nullopt;
-    holders.emplace(place, own);
-  }
+  Holders holders = holders_on_stack(object);
+  if (!holders.contains(place)) holders.emplace(place, holder_off_stack(place, name));
   if (object.ref_count() != std::ssize(holders) + 1) return std::nullopt;
 
   StandInSpot spot;
   spot.name_ = name;
-  for (const auto& [holder, called] : holders) {
-    spot.holders_.push_back(holder);
-    if (called.empty()) {
-      spot.uses_ = {.searched = true, .whole = true};
-      spot.name_ = run.holding.name;
-      spot.seems_whole_ |= std::ranges::none_of(run.source.units(), [&](const auto& unit) {
-        return unit->flow.marks_of(spot.name_) != 0 && !unit->flow.uses_of(spot.name_).whole;
-      });
-      spot.seems_ranked_ |= run.holding.is_ranked;
-      for (const auto& unit : run.source.units()) {
-        if (unit->flow.marks_of(spot.name_) != 0) spot.guess_from(unit->flow.uses_of(spot.name_));
-      }
-      spot.depth_ = 0;
-      continue;
-    }
-    bool known = false;
-    for (const auto& unit : run.source.units()) {
-      const CollectionFlow::Marks marks = unit->flow.marks_of(called);
-      if (marks == 0 && unit->flow.may_read(called)) return std::nullopt;
-      if (marks == 0) continue;
-      const CollectionUses uses = unit->flow.uses_of(called);
-      spot.uses_.searched |= uses.searched;
-      spot.uses_.whole |= uses.whole || run.source.is_spread();
-      spot.uses_.may_be_more |= uses.may_be_more;
-      spot.seems_whole_ |= uses.whole;
-      spot.guess_from(uses);
-      spot.depth_ = std::min(spot.depth_, CollectionFlow::depth_of(marks));
-      known = true;
-    }
-    if (!known) return std::nullopt;
+  for (const auto& [held_at, holder] : holders) {
+    spot.holders_.push_back(held_at);
+    const Marks marks = holder.variable ? run.source.flow().marks_of(*holder.variable) : 0;
+    if (marks == 0 && !holder.is_result) return std::nullopt;
+    spot.add(holder.is_result ? uses_of_result() : run.source.flow().uses_of(*holder.variable));
+    spot.depth_ = std::min(spot.depth_, depth_of(marks));
+    if (!holder.is_result) continue;
+    spot.name_ = run.holding.name;
+    spot.seems_ranked_ |= run.holding.is_ranked;
   }
   return spot;
 }
 
-void StandInSpot::guess_from(const CollectionUses& uses) {
-  seems_ranked_ |= uses.sorted && uses.indexed;
-  seems_selected_ |= uses.selected;
+void StandInSpot::add(const Uses& uses) {
+  uses_.proved.join(uses.proved);
+  uses_.guessed.join(uses.guessed);
+  seems_ranked_ |= uses.guessed.seems(Use::kSort) && uses.guessed.seems(Use::kIndex);
 }
 
 py::object StandInSpot::install(std::shared_ptr<Remote> remote) const {

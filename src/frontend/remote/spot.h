@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "frontend/place.h"
-#include "frontend/remote/flow.h"
 #include "frontend/remote/remote.h"
+#include "frontend/uses/uses.h"
 
 namespace chunkwise {
 
@@ -25,13 +25,15 @@ class StandInSpot {
 
   const std::string& name() const { return name_; }
   Py_ssize_t holders() const { return std::ssize(holders_); }
-  const CollectionUses& uses() const { return uses_; }
+  const Uses& uses() const { return uses_; }
   // A guess, which only chooses how it is kept.
-  bool seems_only_looked_up() const { return !seems_whole_; }
+  bool seems_only_looked_up() const { return !uses_.guessed.seems(Use::kWhole); }
   // Likewise: it, or each of its values, is sorted and then indexed or sliced;
   bool seems_ranked() const { return seems_ranked_; }
   // or else heapq takes its best.
-  bool seems_ranked_or_selected() const { return seems_ranked_ || seems_selected_; }
+  bool seems_ranked_or_selected() const {
+    return seems_ranked_ || uses_.guessed.seems(Use::kSelect);
+  }
   // How many levels of its values may be stand-ins too.
   size_t depth() const { return depth_; }
 
@@ -41,15 +43,13 @@ class StandInSpot {
   py::object install_groups() const;
 
  private:
-  void guess_from(const CollectionUses& uses);
+  void add(const Uses& uses);
   py::object put(py::object stand_in) const;
 
   std::vector<Place> holders_;
   std::string name_;
-  CollectionUses uses_;
-  bool seems_whole_ = false;
+  Uses uses_ = {.proved = Proved(UseSet())};
   bool seems_ranked_ = false;
-  bool seems_selected_ = false;
   size_t depth_ = SIZE_MAX;
 };
 

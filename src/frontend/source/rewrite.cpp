@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "collections/demands/by_position.h"
 #include "frontend/hooks/scoring.h"
 #include "frontend/remote/operators.h"
 #include "frontend/source/scopes.h"
@@ -80,7 +79,7 @@ class Rewriter {
     if (node.kind == Syntax::kFor) hook_loop(object, node);
     if (node.kind == Syntax::kWhile) hook_walk(object, node);
     if (node.kind == Syntax::kAttribute && node.word("ctx") == "Store" &&
-        node.parent->kind != Syntax::kAugAssign && flow_.marks_of("." + node.word("attr")) != 0) {
+        node.parent->kind != Syntax::kAugAssign && flow_.attributes().contains(node.word("attr"))) {
       object.attr("value") = call("<owner>", object, py::object(object.attr("value")));
     }
     if (node.kind == Syntax::kCall && !is_update(*node.parent)) hook_call(object, node);
@@ -94,22 +93,19 @@ class Rewriter {
     return node.is_comprehension() ? hook_comprehension(result, node) : result;
   }
 
-  py::object guarded(const py::object& object, const Node& node) {
-    switch (flow_.hook_of(node)) {
-      case FlowHook::kNone:
-        return object;
-      case FlowHook::kReal:
-        return call("<real>", object, object);
-      case FlowHook::kGive:
-        return call("<give>", object, object);
-      case FlowHook::kResult:
-        return call("<result>", object, object);
-      case FlowHook::kGroups:
-        return call("<groups>", object, object);
-      case FlowHook::kCallee:
-        return call("<callee>", object, object, make("Constant", object, last_name(node)));
+  py::object guarded(py::object object, const Node& node) {
+    const auto has = [&](FlowHook hook) { return flow_.has_hook(node, hook); };
+    if (has(FlowHook::kReal)) object = call("<real>", object, object);
+    if (has(FlowHook::kGroups)) object = call("<groups>", object, object);
+    if (has(FlowHook::kOpened)) {
+      const Node* const opener = node.parent->child("func");
+      const bool is_deep = opener != nullptr && last_name(*opener).starts_with("as");
+      object = call(is_deep ? "<exposed>" : "<opened>", object, object);
     }
-    return object;
+    if (has(FlowHook::kResult)) object = call("<result>", object, object);
+    if (!has(FlowHook::kCallee)) return object;
+    return call("<callee>", object, object,
+                make("Constant", object, flow_.number_of(*node.parent)));
   }
 
   bool is_update(const Node& statement) const {
@@ -152,7 +148,7 @@ class Rewriter {
   bool may_be_stretch(const Node& node) const {
     return node.kind == Syntax::kSubscript && node.word("ctx") == "Load" && !modelled_.empty() &&
            node.at("slice").kind == Syntax::kSlice && may_be_table(node.at("value")) &&
-           is_only_read_as_sequence(node, modelled_);
+           is_only_read_as_sequence(node, modelled_, flow_.callees());
   }
 
   bool may_be_source(const Node& iterable) const {
@@ -161,7 +157,7 @@ class Rewriter {
 
   // What messages call the collection that the node makes; None if it must be a real one.
   py::object held_name(py::handle object, const Node& node) {
-    if (!flow_.may_be_stand_in(node) || flow_.hook_of(node) == FlowHook::kReal) {
+    if (!flow_.may_be_stand_in(node) || flow_.has_hook(node, FlowHook::kReal)) {
       return make("Constant", object, py::none());
     }
     const Node* target = node.parent->child("targets");
@@ -218,22 +214,32 @@ class Rewriter {
     return call("<loop>", iterable, make("Constant", iterable, loop.id), iterable);
   }
 
-  // Whether a loop or a comprehension might look into a stand-in in each of its turns.
+  // Whether a loop or a comprehension might look into a stand-in in each of its turns, itself or
+  // in a function that it calls.
   bool may_look_into_held(const Node& loop) const {
-    const Node* const items = loop.child("iter");
+    std::set<const Node*> seen;
+    return may_look_into_held(loop, seen);
+  }
+
+  bool may_look_into_held(const Node& code, std::set<const Node*>& seen) const {
+    const Node* const items = code.child("iter");
     bool looks = false;
-    walk(loop, [&](const Node& node) {
-      const bool calls_own = node.role == "func" && node.kind == Syntax::kName &&
-                             owner_of(node.word("id"), node.enclosing_scope()) != nullptr;
-      looks |= &node != items && (node.kind == Syntax::kName || node.kind == Syntax::kAttribute) &&
-               (flow_.may_be_stand_in(node) || calls_own);
-      return !looks && &node != items;
+    walk(code, [&](const Node& node) {
+      if (looks || &node == items) return false;
+      looks = !last_name(node).empty() && flow_.may_be_stand_in(node);
+      for (const Callee& callee : flow_.callees().of(node)) {
+        looks = looks || (seen.insert(callee.definition).second &&
+                          may_look_into_held(*callee.definition, seen));
+      }
+      return !looks;
     });
     return looks;
   }
 
   bool may_spread(const Node& loop) const {
     const Node& items = loop.at("iter");
+    // CPython makes a frozenset of a constant one, with another order, only if it has no hook.
+    if (items.kind == Syntax::kSet) return false;
     const bool is_made = items.kind == Syntax::kCall || items.kind == Syntax::kSubscript ||
                          !items.list("elts").empty();
     return may_look_into_held(loop) && (is_made || may_be_source(items));
@@ -292,7 +298,7 @@ class Rewriter {
     const std::string_view name = last_name(call.at("func"));
     if (neighbours_zipped(call) != Neighbours::kNo)
       return make("Constant", object, py::bytes("neighbours"));
-    if (flow_.hook_of(call.at("func")) == FlowHook::kCallee) return make("Constant", object, true);
+    if (flow_.has_hook(call.at("func"), FlowHook::kCallee)) return make("Constant", object, true);
     if (goes_by_position(name) && is_started_at_once(call))
       return make("Constant", object, "started");
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
@@ -309,7 +315,7 @@ class Rewriter {
         (&result == &call || is_untouched_parameter(*end))) {
       return hook(end->word("id").c_str(), object);
     }
-    const bool only_read = is_only_read_as_sequence(call, modelled_);
+    const bool only_read = is_only_read_as_sequence(call, modelled_, flow_.callees());
     return make("Constant", object, only_read ? py::object(py::ellipsis()) : py::none());
   }
 

@@ -14,8 +14,8 @@
 
 #include <unordered_map>
 
-#include "frontend/remote/flow.h"
 #include "frontend/source/syntax.h"
+#include "frontend/uses/flow.h"
 
 namespace chunkwise {
 

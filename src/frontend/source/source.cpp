@@ -10,7 +10,6 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/texts.h"
-#include "frontend/place.h"
 #include "frontend/source/rewrite.h"
 #include "frontend/source/scopes.h"
 #include "frontend/text_of.h"
@@ -29,6 +28,8 @@ Header header_of(const Node& function) {
 
 void index_code(py::handle code, const std::map<Header, const Node*>& functions,
                 CompiledUnit& unit) {
+  const auto outer = unit.homes.find(code.ptr());
+  const Node* const outer_home = outer != unit.homes.end() ? outer->second : nullptr;
   for (py::handle inner : code.attr("co_consts")) {
     if (!PyCode_Check(inner.ptr())) continue;
     const Header header{inner.attr("co_firstlineno").cast<uint32_t>(),
@@ -41,6 +42,10 @@ void index_code(py::handle code, const std::map<Header, const Node*>& functions,
     } else if (found != functions.end()) {
       unit.definitions[inner.ptr()] = found->second;
     }
+    const auto own = unit.definitions.find(inner.ptr());
+    const Node* const home =
+        outer_home != nullptr || own == unit.definitions.end() ? outer_home : home_of(*own->second);
+    if (home != nullptr) unit.homes[inner.ptr()] = home;
     index_code(inner, functions, unit);
   }
 }
@@ -101,70 +106,101 @@ std::map<Header, const Node*> functions_in(Nodes statements) {
   return functions;
 }
 
+// A module between its parsing and its compiling, for which the whole job's flow must be known.
+class ParsedModule {
+ public:
+  ParsedModule(std::vector<SourceUnit> parts, bool is_jobs) : parts_(std::move(parts)) {
+    for (const SourceUnit& part : parts_) {
+      firsts_.push_back(body_.size());
+      body_.attr("extend")(compile_part(part, py::str(part.text), PyCF_ONLY_AST).attr("body"));
+    }
+    firsts_.push_back(body_.size());
+    module_ = module_of(body_);
+    unit_->tree = convert_syntax(module_, origins_);
+    if (is_jobs && rewrite_queue_loops(origins_)) {
+      origins_.clear();
+      unit_->tree = convert_syntax(module_, origins_);
+    }
+    unit_->tree->files[0] = parts_.back().filename;
+    for (size_t i = 0; i < parts_.size(); ++i) {
+      if (!statements_of(i).empty())
+        unit_->tree->files[statements_of(i)[0]->id] = parts_[i].filename;
+    }
+  }
+
+  const SyntaxTree* tree() const { return unit_->tree.get(); }
+
+  std::shared_ptr<const CompiledUnit> compile(const CollectionFlow& flow, const Names& modelled) {
+    rewrite(module_, *unit_->tree, flow, origins_, modelled);
+    for (size_t i = 0; i < parts_.size(); ++i) {
+      const py::object own = body_[py::slice(static_cast<ssize_t>(firsts_[i]),
+                                             static_cast<ssize_t>(firsts_[i + 1]), 1)];
+      unit_->code.push_back(compile_part(parts_[i], module_of(own), 0));
+      index_code(unit_->code.back(), functions_in(statements_of(i)), *unit_);
+    }
+    index_attributes(*unit_);
+    index_words(*unit_);
+    return unit_;
+  }
+
+ private:
+  static py::object module_of(py::handle body) {
+    return py::module_::import("ast").attr("Module")(body, py::list());
+  }
+
+  Nodes statements_of(size_t part) const {
+    return tree()->nodes.front().list("body").subspan(firsts_[part],
+                                                      firsts_[part + 1] - firsts_[part]);
+  }
+
+  std::vector<SourceUnit> parts_;
+  py::list body_;
+  std::vector<size_t> firsts_;  // Each part's first statement, and then the end.
+  py::object module_;
+  std::unordered_map<PyObject*, const Node*> origins_;
+  std::shared_ptr<CompiledUnit> unit_ = std::make_shared<CompiledUnit>();
+};
+
 }  // namespace
 
-std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& parts,
-                                                 const Names& modelled) {
-  const py::object make_module = py::module_::import("ast").attr("Module");
-  py::list body;
-  std::vector<size_t> firsts;  // Each part's first statement, and then the end.
-  for (const SourceUnit& part : parts) {
-    firsts.push_back(body.size());
-    body.attr("extend")(compile_part(part, py::str(part.text), PyCF_ONLY_AST).attr("body"));
-  }
-  firsts.push_back(body.size());
-
-  const py::object module = make_module(body, py::list());
-  auto unit = std::make_shared<CompiledUnit>();
-  std::unordered_map<PyObject*, const Node*> origins;
-  unit->tree = convert_syntax(module, origins);
-  if (!modelled.empty() && rewrite_queue_loops(origins)) {
-    origins.clear();
-    unit->tree = convert_syntax(module, origins);
-  }
-  const Nodes statements = unit->tree->nodes.front().list("body");
-  unit->tree->files[0] = parts.back().filename;
-  for (size_t i = 0; i < parts.size(); ++i) {
-    if (firsts[i] < firsts[i + 1]) unit->tree->files[statements[firsts[i]]->id] = parts[i].filename;
-  }
-  // The models name no others, and take care of stand-ins themselves.
-  if (!modelled.empty()) unit->flow = CollectionFlow(*unit->tree, modelled);
-  rewrite(module, *unit->tree, unit->flow, origins, modelled);
-
-  for (size_t i = 0; i < parts.size(); ++i) {
-    const size_t count = firsts[i + 1] - firsts[i];
-    const py::object own =
-        body[py::slice(static_cast<ssize_t>(firsts[i]), static_cast<ssize_t>(firsts[i + 1]), 1)];
-    unit->code.push_back(compile_part(parts[i], make_module(own, py::list()), 0));
-    index_code(unit->code.back(), functions_in(statements.subspan(firsts[i], count)), *unit);
-  }
-  index_attributes(*unit);
-  index_words(*unit);
-  return unit;
+std::shared_ptr<const CompiledUnit> compile_unit(const SourceUnit& source) {
+  const Names none;
+  ParsedModule module({source}, false);
+  return module.compile(CollectionFlow({module.tree()}, {source.module}, none), none);
 }
 
 void JobSource::compile(const std::vector<SourceUnit>& sources) {
   // A process that runs one job after another often sees the same source again.
-  constexpr size_t kMostUnits = 64;
-  static auto& compiled = *new std::map<Bytes, std::shared_ptr<const CompiledUnit>>;
-  if (compiled.size() >= kMostUnits) compiled.clear();
-  std::map<std::string, std::vector<size_t>> modules;
-  for (size_t i = 0; i < sources.size(); ++i) {
-    modules[sources[i].module].push_back(i);
+  constexpr size_t kMostJobs = 64;
+  static auto& compiled = *new std::map<Bytes, JobSource>;
+  Bytes key = encode(sources);
+  if (const auto found = compiled.find(key); found != compiled.end()) {
+    *this = found->second;
+    return;
   }
-  code_.resize(sources.size());
-  for (const auto& [name, indexes] : modules) {
-    std::vector<SourceUnit> parts;
-    for (const size_t i : indexes) {
-      parts.push_back(sources[i]);
-    }
-    auto& unit = compiled[encode(parts)];
-    if (!unit) unit = compile_unit(parts, Models::get().last_names());
-    units_.push_back(unit);
-    for (size_t i = 0; i < indexes.size(); ++i) {
-      code_[indexes[i]] = unit->code[i];
-    }
+  std::map<std::string, std::vector<SourceUnit>> parts;
+  for (const SourceUnit& source : sources) {
+    parts[source.module].push_back(source);
   }
+  std::vector<std::string> names;
+  std::vector<ParsedModule> modules;
+  SyntaxTrees trees;
+  for (auto& [name, own] : parts) {
+    names.push_back(name);
+    trees.push_back(modules.emplace_back(std::move(own), true).tree());
+  }
+  const Names& modelled = Models::get().last_names();
+  flow_ = std::make_shared<CollectionFlow>(std::move(trees), names, modelled);
+  for (ParsedModule& module : modules) {
+    units_.push_back(module.compile(*flow_, modelled));
+  }
+  std::vector<size_t> taken(names.size());
+  for (const SourceUnit& source : sources) {
+    const size_t module = std::ranges::lower_bound(names, source.module) - names.begin();
+    code_.push_back(units_[module]->code[taken[module]++]);
+  }
+  if (compiled.size() >= kMostJobs) compiled.clear();
+  compiled.emplace(std::move(key), *this);
 }
 
 const Node* JobSource::definition_of(py::handle code) const {
@@ -177,11 +213,6 @@ const Node* JobSource::definition_of(py::handle code) const {
   }
   const Node* const model = find_in(Models::get().unit());
   return model != nullptr ? model : lambda_from_text(code);
-}
-
-bool JobSource::is_spread() const {
-  return std::ranges::count_if(units_,
-                               [](const auto& unit) { return !unit->definitions.empty(); }) > 1;
 }
 
 bool JobSource::uses_getattr() const {
@@ -211,30 +242,14 @@ bool JobSource::names_decimal_context() const {
   return has_word("getcontext") || has_word("setcontext") || has_word("localcontext");
 }
 
-const Node* JobSource::call_by_name(py::handle frame) const {
-  const auto code_of_frame = [](py::handle each) {
-    return checked(
-        reinterpret_cast<PyObject*>(PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(each.ptr()))));
-  };
-  const py::object caller = caller_of(frame);
-  if (!caller) return nullptr;
-  const py::object code = code_of_frame(caller);
-  const Node* const function = definition_of(code_of_frame(frame));
-  const Node* const around = definition_of(code);
-  if (function == nullptr || around == nullptr || around->tree != function->tree) return nullptr;
-  auto* const raw = reinterpret_cast<PyCodeObject*>(code.ptr());
-  int start = 0;
-  int line = 0;
-  int column = 0;
-  PyCode_Addr2Location(raw, PyFrame_GetLasti(reinterpret_cast<PyFrameObject*>(caller.ptr())),
-                       &start, &start, &line, &column);
-  const auto call = std::ranges::find_if(function->tree->nodes, [&](const Node& node) {
-    return node.kind == Syntax::kCall && std::cmp_equal(node.end_line, line) &&
-           std::cmp_equal(node.end_column, column) &&
-           last_name(node.at("func")) == function->word("name") &&
-           node.filename() == text_of(raw->co_filename);
-  });
-  return call != function->tree->nodes.end() ? &*call : nullptr;
+const Node* JobSource::home_of(py::handle frame) const {
+  const py::object code = checked(
+      reinterpret_cast<PyObject*>(PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(frame.ptr()))));
+  for (const auto& unit : units_) {
+    if (const auto found = unit->homes.find(code.ptr()); found != unit->homes.end())
+      return found->second;
+  }
+  return nullptr;
 }
 
 std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema,

@@ -10,8 +10,8 @@
 
 #include "base/job.h"
 #include "base/schema.h"
-#include "frontend/remote/flow.h"
 #include "frontend/source/syntax.h"
+#include "frontend/uses/flow.h"
 
 namespace chunkwise {
 
@@ -19,10 +19,11 @@ namespace chunkwise {
 // each cell of a notebook.
 struct CompiledUnit {
   std::unique_ptr<SyntaxTree> tree;
-  CollectionFlow flow;
   std::vector<py::object> code;  // Of each source unit.
   // Each function and lambda, by its code object. A generator expression has the module.
   std::unordered_map<PyObject*, const Node*> definitions;
+  // The outermost function that each code object is of or is in.
+  std::unordered_map<PyObject*, const Node*> homes;
   bool uses_getattr = false;
 
   // The names, attribute names, special methods and short strings of each top-level function and
@@ -35,9 +36,8 @@ struct NotPython {
   py::error_already_set error;
 };
 
-// Throws NotPython. `modelled` is as for rewrite().
-std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& parts,
-                                                 const Names& modelled);
+// For source that is no job's, and takes care of stand-ins itself. Throws NotPython.
+std::shared_ptr<const CompiledUnit> compile_unit(const SourceUnit& source);
 
 // The units of one job.
 class JobSource {
@@ -49,8 +49,9 @@ class JobSource {
   // Null unless `code` is of the job or of a model.
   const Node* definition_of(py::handle code) const;
 
-  // Whether more than one module defines functions, so that none shows all of a function's callers.
-  bool is_spread() const;
+  // The outermost function that the frame's code is of or is in. Null unless that is the job's.
+  const Node* home_of(py::handle frame) const;
+  const CollectionFlow& flow() const { return *flow_; }
 
   const std::vector<std::shared_ptr<const CompiledUnit>>& units() const { return units_; }
   bool owns_file(std::string_view filename) const;
@@ -59,14 +60,13 @@ class JobSource {
   bool names_decimal_context() const;
   bool declares_global(const std::string& name) const;
   bool assigns_outer_names() const;  // By `global` or `nonlocal`.
-  // The call that is running `frame`. Null unless it is in the function's own unit, and names it.
-  const Node* call_by_name(py::handle frame) const;
 
   // In order, the columns that are named in code which `function` may reach.
   std::vector<ColumnIndex> columns_named(const Schema& schema, const std::string& function) const;
 
  private:
   std::vector<std::shared_ptr<const CompiledUnit>> units_;
+  std::shared_ptr<const CollectionFlow> flow_;
   std::vector<py::object> code_;
 };
 

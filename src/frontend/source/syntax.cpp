@@ -56,7 +56,7 @@ class Converter {
       node.line = object.attr(lineno_).cast<uint32_t>();
       node.end_line = object.attr(end_lineno_).cast<uint32_t>();
     }
-    if (node.kind == Syntax::kCall)
+    if (node.kind == Syntax::kCall || node.kind == Syntax::kAttribute)
       node.end_column = object.attr("end_col_offset").cast<uint32_t>();
     if (node.is_comprehension()) {
       convert_comprehension(node, object);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
 #include "program/operations.h"
@@ -27,8 +28,8 @@ bool is_indexed_in_turns(const Node& subscript) {
 class SequenceUses {
  public:
   // An iterator over the stand-in is no list_iterator, so it may only be advanced.
-  explicit SequenceUses(const Names& modelled, bool is_iterator = false)
-      : modelled_(modelled), is_iterator_(is_iterator) {}
+  SequenceUses(const Names& modelled, const Callees& callees, bool is_iterator = false)
+      : callees_(callees), modelled_(modelled), is_iterator_(is_iterator) {}
 
   bool harmless(const Node& value) {
     const Node& user = *value.parent;
@@ -74,7 +75,7 @@ class SequenceUses {
 
   bool harmless_argument(const Node& call, const Node& argument) {
     const Nodes arguments = call.list("args");
-    if (std::ranges::count(arguments, Syntax::kStarred, &Node::kind) > 0) return false;
+    if (has_star(arguments)) return false;
     const auto position =
         static_cast<size_t>(std::ranges::find(arguments, &argument) - arguments.begin());
     const Node& callee = call.at("func");
@@ -82,36 +83,18 @@ class SequenceUses {
       if (is_iterator_ && !callee.is_name("next")) return false;
       return position == 0 || (position == 1 && reads_second_argument(last_name(callee)));
     }
-    if (callee.kind != Syntax::kName) return false;
-    const std::string& name = callee.word("id");
-    const std::vector<const Node*> bindings = bindings_of(name, callee);
-    if (bindings.empty() && name == "iter" && !is_iterator_)
-      return SequenceUses(modelled_, true).harmless(call);
-    if (bindings.empty()) return (name == "len" && !is_iterator_) || name == Operation::kTruth;
-    const Node& function = *bindings.front();
-    if (bindings.size() > 1 || function.kind != Syntax::kFunctionDef ||
-        !function.list("decorator_list").empty()) {
-      return false;
+    if (callees_.is_builtin(callee)) {
+      if (callee.is_name("iter") && !is_iterator_)
+        return SequenceUses(modelled_, callees_, true).harmless(call);
+      return (callee.is_name("len") && !is_iterator_) || callee.word("id") == Operation::kTruth;
     }
-    const Signature signature = signature_of(function);
-    return position < signature.positional && harmless_local(signature.names[position], function);
+    const Node* const function = callees_.proved_function(callee);
+    if (function == nullptr) return false;
+    const Signature signature = signature_of(*function);
+    return position < signature.positional && harmless_local(signature.names[position], *function);
   }
 
-  // Everything in the unit that binds the variable that `use` reads, parameters included.
-  static std::vector<const Node*> bindings_of(const std::string& name, const Node& use) {
-    const Node* owner = owner_of(name, use.enclosing_scope());
-    std::vector<const Node*> bindings;
-    walk(use.tree->nodes.front(), [&](const Node& node) {
-      const bool binds =
-          bound_name(node) == name && owner_of(name, node.enclosing_scope()) == owner;
-      const bool receives =
-          node.type == "arg" && node.word("arg") == name && node.parent->parent == owner;
-      if (binds || receives) bindings.push_back(&node);
-      return true;
-    });
-    return bindings;
-  }
-
+  const Callees& callees_;
   const Names& modelled_;
   const bool is_iterator_;
   std::set<std::pair<const Node*, std::string>> visited_;
@@ -119,8 +102,13 @@ class SequenceUses {
 
 }  // namespace
 
-bool is_only_read_as_sequence(const Node& expression, const Names& modelled) {
-  return SequenceUses(modelled).harmless(expression);
+bool is_only_read_as_sequence(const Node& expression, const Names& modelled,
+                              const Callees& callees) {
+  return SequenceUses(modelled, callees).harmless(expression);
+}
+
+bool goes_by_position(std::string_view name) {
+  return among(name, {"reversed", "zip", "bisect", "bisect_left", "bisect_right"});
 }
 
 bool is_hooked_call(const Node& call, const Names& modelled) {

@@ -1,13 +1,17 @@
 // Whether a list is only ever read as a sequence, so that something else may stand in for it.
 #pragma once
 
-#include "frontend/source/syntax.h"
+#include "frontend/uses/callees.h"
 
 namespace chunkwise {
 
 // Whether every use of the expression's value is a loop, an index, its length or truth, or an
-// argument that reaches <call>. It is followed through locals and into the unit's own functions.
-bool is_only_read_as_sequence(const Node& expression, const Names& modelled);
+// argument that reaches <call>. It is followed through locals and into the job's own functions.
+bool is_only_read_as_sequence(const Node& expression, const Names& modelled,
+                              const Callees& callees);
+
+// Whether a function of this last name may read a held list by its positions.
+bool goes_by_position(std::string_view name);
 
 // Whether rewrite() sends this call through <call>.
 bool is_hooked_call(const Node& call, const Names& modelled);

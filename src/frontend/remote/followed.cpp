@@ -1,0 +1,125 @@
+#include "frontend/remote/followed.h"
+
+#include <algorithm>
+
+#include "cpython/convert.h"
+#include "frontend/classes.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/place.h"
+#include "frontend/text_of.h"
+
+namespace chunkwise {
+namespace {
+
+Callee function_of(PyObject* object, bool is_bound) {
+  if (object == nullptr || !PyFunction_Check(object)) return {};
+  return {current_run().source.definition_of(PyFunction_GET_CODE(object)), is_bound};
+}
+
+// Null unless calling it calls the class's own `__new__` and `__init__`.
+PyTypeObject* as_class(py::handle callee) {
+  const bool is_class =
+      PyType_Check(callee.ptr()) && Py_TYPE(callee.ptr())->tp_call == PyType_Type.tp_call;
+  auto* const type = reinterpret_cast<PyTypeObject*>(callee.ptr());
+  return is_class && PyType_HasFeature(type, Py_TPFLAGS_HEAPTYPE) ? type : nullptr;
+}
+
+// The job's function that alone gets the arguments of a call of `callee`; else none.
+Callee function_called(py::handle callee) {
+  static PyObject* const constructor = PyUnicode_InternFromString("__init__");
+  static PyObject* const call = PyUnicode_InternFromString("__call__");
+  PyObject* const raw = callee.ptr();
+  if (PyFunction_Check(raw)) return function_of(raw, false);
+  if (PyMethod_Check(raw)) return function_of(PyMethod_GET_FUNCTION(raw), true);
+  if (PyTypeObject* const type = as_class(callee)) {
+    if (type->tp_new != PyBaseObject_Type.tp_new) return {};
+    return function_of(_PyType_Lookup(type, constructor), true);
+  }
+  if (!PyType_HasFeature(Py_TYPE(raw), Py_TPFLAGS_HEAPTYPE) || PyType_Check(raw)) return {};
+  return function_of(_PyType_Lookup(Py_TYPE(raw), call), true);
+}
+
+// Whether no method or property of a named tuple could be given the tuple itself.
+bool has_only_fields(py::handle type) {
+  for (const py::handle base : type.attr("__mro__")) {
+    if (!is_job_class(base)) continue;
+    for (const auto [name, member] : py::dict(base.attr("__dict__"))) {
+      if (is_behaviour(member) && (!text_of(name).starts_with('_') ||
+                                   function_of(member.ptr(), true).definition != nullptr)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+// Whether its generated constructor only stores each argument where the flow took it to.
+bool only_stores_fields(py::handle type, const Node& call) {
+  const JobSource& source = current_run().source;
+  const Node* const guess = source.flow().class_followed(call, text_of(type.attr("__name__")));
+  if (guess == nullptr || !is_job_class(type) || !why_not_plain(type, source).empty()) return false;
+  const bool is_tuple = is_named_tuple(*guess);
+  if (kind_of_class(type) != (is_tuple ? ClassKind::kNamedTuple : ClassKind::kDataclass))
+    return false;
+  const auto is_stored = [&](const FieldOfClass& field, const std::string& name) {
+    return field.name == name && (field.by_position || call.child("args") == nullptr);
+  };
+  return std::ranges::equal(fields_of(type), source.flow().callees().fields_of(*guess),
+                            is_stored) &&
+         (!is_tuple || has_only_fields(type));
+}
+
+// Among the calls and attributes that the flow followed a result to, the one that is running.
+const Node* running_among(Nodes callers, py::handle frame) {
+  const Node* const home = current_run().source.home_of(frame);
+  auto* const raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
+  const py::object code = checked(reinterpret_cast<PyObject*>(PyFrame_GetCode(raw)));
+  int start = 0;
+  int line = 0;
+  int column = 0;
+  PyCode_Addr2Location(reinterpret_cast<PyCodeObject*>(code.ptr()), PyFrame_GetLasti(raw), &start,
+                       &start, &line, &column);
+  const auto found = std::ranges::find_if(callers, [&](const Node* each) {
+    return std::cmp_equal(each->end_line, line) && std::cmp_equal(each->end_column, column) &&
+           home_of(each->enclosing_scope()) == home;
+  });
+  return home != nullptr && found != callers.end() ? *found : nullptr;
+}
+
+}  // namespace
+
+bool are_arguments_followed(py::handle callee, uint64_t call) {
+  static const py::handle length = for_ever(library_object("builtins.len"));
+  if (callee.is(length) || callee.ptr() == reinterpret_cast<PyObject*>(&PyBool_Type)) return true;
+  const CollectionFlow& flow = current_run().source.flow();
+  const Callee function = function_called(callee);
+  return function.definition != nullptr && flow.follows(flow.node_numbered(call), function);
+}
+
+bool are_fields_followed(py::handle callee, uint64_t call) {
+  return as_class(callee) != nullptr &&
+         only_stores_fields(callee, current_run().source.flow().node_numbered(call));
+}
+
+// C code between the two frames, such as a cache or `map`, could keep the result or look into it.
+bool is_result_followed(py::handle frame) {
+  const JobSource& source = current_run().source;
+  const Callees& callees = source.flow().callees();
+  const Node* const function = source.definition_of(frame.attr("f_code"));
+  const py::object caller = caller_of(frame);
+  const Node* const site =
+      function != nullptr ? running_among(callees.callers_of(*function), caller) : nullptr;
+  if (site == nullptr) return false;
+  if (site->kind == Syntax::kAttribute) return !callees.is_passed_around(*function);
+  if (is_called_directly(frame)) return true;
+  const Node& callee = site->at("func");
+  if (callee.kind != Syntax::kName)
+    return last_name(callee) == function->word("name") && !callees.is_passed_around(*function);
+  const py::object value =
+      Place::in_frame(caller, callee.word("id"))
+          .value_or(Place::in_dict(caller.attr("f_globals"), callee.word("id")))
+          .get();
+  return value && function_called(value).definition == function;
+}
+
+}  // namespace chunkwise

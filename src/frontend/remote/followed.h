@@ -1,0 +1,17 @@
+// Checks the flow's guesses at who calls whom (uses/callees.h) on the running job. Where one is
+// wrong, the stand-in is filled. For the driver's thread only.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+namespace chunkwise {
+
+// Whether the flow followed the arguments of the call with this number into `callee`.
+bool are_arguments_followed(pybind11::handle callee, uint64_t call);
+// Or into the fields of a dataclass or named tuple. This one is slow.
+bool are_fields_followed(pybind11::handle callee, uint64_t call);
+
+// Whether it followed the result of the frame's function to the code that is about to get it.
+bool is_result_followed(pybind11::handle frame);
+
+}  // namespace chunkwise
