@@ -1,5 +1,6 @@
 #include "base/key_sketch.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/leading_hash.h"
@@ -24,6 +25,20 @@ void append_sketch(std::vector<uint32_t>& out, const Column& leading, const Fiel
     text->copy(reinterpret_cast<char*>(sketch), words * sizeof *sketch);
   } else {
     std::memcpy(sketch, &std::get<int64_t>(field), sizeof(int64_t));
+  }
+}
+
+void append_sketches(std::vector<uint32_t>& out, const Schema& schema, const RecordBatch& rows) {
+  constexpr size_t kRowsPerSketch = 128;
+  if (schema.key.empty()) return;
+  const Column& column = schema.columns[schema.key.front()];
+  if (words_in_sketch(column) == 0) return;
+  const ColumnView leading = rows.columns[schema.key.front()].view();
+  for (size_t first = 0; first < rows.size; first += kRowsPerSketch) {
+    // Even steps could keep time with a pattern in the rows.
+    const auto noise = static_cast<uint64_t>(leading_hash(int64_t(out.size() + rows.size)));
+    const size_t row = first + noise % std::min(kRowsPerSketch, rows.size - first);
+    append_sketch(out, column, leading.field(column.type, row));
   }
 }
 

@@ -206,6 +206,20 @@ void append_decimal_texts(ColumnData& column, Reader& in, size_t rows) {
 
 }  // namespace
 
+Meaning meaning_of(ColumnType type) {
+  if (type == ColumnType::kFloat) return Meaning::kFloat;
+  const bool is_time = is_word(type) && type != ColumnType::kInt && type != ColumnType::kDate;
+  return is_time ? Meaning::kTime : Meaning::kInt;
+}
+
+void Blocked::unpack(Unset<uint64_t>& words) const {
+  uint64_t* out = renew(words, size());
+  for (const std::string_view block : blocks) {
+    Reader(block).read_block(std::exchange(out, out + kBlockNumbers), kBlockNumbers);
+  }
+  std::ranges::copy(rest, out);
+}
+
 char* BatchWriter::make_room(size_t more) {
   if (used_ + more > bytes_.size()) {
     // A vector with its own allocator would move them one by one.
@@ -245,10 +259,20 @@ void BatchWriter::begin_column(ColumnType type, size_t rows, std::span<const uin
 void BatchWriter::add_words(ColumnType type, std::span<const uint64_t> words,
                             std::span<const uint8_t> nulls) {
   begin_column(type, words.size(), nulls, /*has_words=*/true);
-  const bool is_int =
-      type == ColumnType::kInt || type == ColumnType::kDate || type == ColumnType::kBool;
-  const Meaning other = type == ColumnType::kFloat ? Meaning::kFloat : Meaning::kTime;
-  add_numbers(words, is_int ? Meaning::kInt : other);
+  add_numbers(words, meaning_of(type));
+}
+
+void BatchWriter::add_blocked(const Column& column, std::span<const Blocked> lanes) {
+  const size_t rows = lanes.front().size();
+  begin_column(column.type, rows, {}, /*has_words=*/true);
+  if (column.nullable) head_.plain_bytes += rows;
+  if (column.type == ColumnType::kDecimal) head_.plain_bytes += rows * sizeof(uint64_t);
+  for (const Blocked& lane : lanes) {
+    for (const std::string_view block : lane.blocks) {
+      used_ += block.copy(make_room(block.size()), block.size());
+    }
+    add_numbers(lane.rest, &lane == &lanes.back() ? meaning_of(column.type) : Meaning::kInt);
+  }
 }
 
 void BatchWriter::add_decimals(std::span<const uint64_t> words, std::span<const uint8_t> nulls) {
@@ -264,6 +288,17 @@ void BatchWriter::add_texts(ColumnType type, std::span<const TextRef> texts,
                             std::span<const uint8_t> nulls, bool grouped) {
   begin_column(type, texts.size(), nulls, /*has_words=*/false);
   grouped || !is_for_sending ? dictionary_.build(texts, grouped) : build_for_sending(texts);
+  add_dictionary();
+}
+
+void BatchWriter::add_numbered(ColumnType type, std::span<const TextRef> texts,
+                               std::span<const uint64_t> numbers, std::span<const uint8_t> nulls) {
+  begin_column(type, numbers.size(), nulls, /*has_words=*/false);
+  dictionary_.build_of_some(texts, numbers);
+  add_dictionary();
+}
+
+void BatchWriter::add_dictionary() {
   add_codes(dictionary_.codes, dictionary_.lengths, dictionary_.text_bytes);
   if (add_short_texts()) return;
   add_varint(0);

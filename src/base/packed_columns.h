@@ -9,6 +9,17 @@
 
 namespace chunkwise::packed {
 
+Meaning meaning_of(ColumnType type);
+
+// Words of which whole blocks have been packed already, and are followed by some slack.
+struct Blocked {
+  size_t size() const { return blocks.size() * kBlockNumbers + rest.size(); }
+  void unpack(Unset<uint64_t>& words) const;
+
+  std::span<const std::string_view> blocks;
+  std::span<const uint64_t> rest;
+};
+
 // Makes batches one after another. Each has some rows, and is given its columns in turn.
 class BatchWriter {
  public:
@@ -19,6 +30,11 @@ class BatchWriter {
   // `grouped` is as for a TextDictionary.
   void add_texts(ColumnType type, std::span<const TextRef> texts, std::span<const uint8_t> nulls,
                  bool grouped);
+  // Each row has the text at its number among `texts`, which all differ.
+  void add_numbered(ColumnType type, std::span<const TextRef> texts,
+                    std::span<const uint64_t> numbers, std::span<const uint8_t> nulls);
+  // The None flags if it is nullable; then its words, or a Decimal's coefficients and places.
+  void add_blocked(const Column& column, std::span<const Blocked> lanes);
   // It keeps the column's dictionary as it is, which has no more entries than there are `rows`.
   void add_coded(ColumnType type, const ColumnView& column, size_t rows);
 
@@ -34,6 +50,7 @@ class BatchWriter {
   void add_varint(uint64_t number);
   void add_codes(std::span<const uint32_t> codes, std::span<const uint32_t> lengths,
                  uint64_t text_bytes);
+  void add_dictionary();
   void build_for_sending(std::span<const TextRef> texts);
   bool add_short_texts();
   char* make_room(size_t more);

@@ -225,6 +225,8 @@ void PackedRows::move_positions(const Schema& schema, ColumnIndex position, int6
   if (distance == 0 || std::ranges::count(schema.key, position) == 0) return;
   const bool is_last = position == schema.key.back();
   if (is_last) start = static_cast<int64_t>(static_cast<uint64_t>(start) + distance);
+  // The ends of a run's other batches are values of the leading key alone.
+  if (!is_sorted && position != schema.key.front()) return;
   is_sorted = is_sorted && is_last && within.end;
   within = is_sorted ? KeyInterval{with_moved_end(std::move(within.begin), distance),
                                    with_moved_end(std::move(*within.end), distance, 1)}

@@ -24,20 +24,10 @@ RunRows RunRows::of(const Schema& schema, const RecordBatch& rows, bool is_sorte
 
 void RunRows::add(const RecordBatch& rows, bool is_sorted) {
   constexpr size_t kBatchBytes = 1 << 20;
-  constexpr size_t kRowsPerSketch = 128;
   size_t count = std::max<size_t>(1, std::min(rows.size, rows.byte_size() / kBatchBytes));
   if (is_sorted) count = std::max(count, (rows.size + kSortedBatchRows - 1) / kSortedBatchRows);
   std::ranges::move(pack_evenly(schema, rows, count, is_sorted), std::back_inserter(batches));
-  if (schema.key.empty()) return;
-  const Column& column = schema.columns[schema.key.front()];
-  if (words_in_sketch(column) == 0) return;
-  const ColumnView leading = rows.columns[schema.key.front()].view();
-  for (size_t first = 0; first < rows.size; first += kRowsPerSketch) {
-    // Even steps could keep time with a pattern in the rows.
-    const auto noise = static_cast<uint64_t>(leading_hash(int64_t(hashes.size() + rows.size)));
-    const size_t row = first + noise % std::min(kRowsPerSketch, rows.size - first);
-    append_sketch(hashes, column, leading.field(column.type, row));
-  }
+  append_sketches(hashes, schema, rows);
 }
 
 RowRun RunRows::describe(RunId id) const {

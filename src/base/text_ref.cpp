@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "base/leading_hash.h"
 
@@ -58,6 +59,26 @@ void TextDictionary::build(std::span<const TextRef> texts, bool grouped) {
   renew(codes, texts.size());
   renew(entries, texts.size());
   entries.resize(grouped ? number_groups(texts) : number_any(texts));
+  measure_entries();
+}
+
+void TextDictionary::build_of_some(std::span<const TextRef> texts,
+                                   std::span<const uint64_t> numbers) {
+  slots_.assign(texts.size(), 0);
+  uint32_t* __restrict const slots = slots_.data();
+  for (const uint64_t number : numbers) {
+    slots[number] = 1;
+  }
+  entries.clear();
+  for (size_t number = 0; number < texts.size(); ++number) {
+    if (std::exchange(slots[number], entries.size()) != 0) entries.push_back(texts[number]);
+  }
+  std::ranges::transform(numbers, renew(codes, numbers.size()),
+                         [slots](uint64_t number) { return slots[number]; });
+  measure_entries();
+}
+
+void TextDictionary::measure_entries() {
   uint32_t* __restrict const sizes = renew(lengths, entries.size());
   uint64_t bytes = 0;
   for (size_t i = 0; const TextRef& entry : entries) {

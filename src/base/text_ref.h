@@ -63,6 +63,8 @@ class TextDictionary {
  public:
   // If they are `grouped`, only neighbours share an entry.
   void build(std::span<const TextRef> texts, bool grouped = false);
+  // For those at these `numbers` among `texts`, which all differ.
+  void build_of_some(std::span<const TextRef> texts, std::span<const uint64_t> numbers);
   // It may spoil sizeof(TextRef) bytes after them.
   void copy_texts(char* out) const;
 
@@ -72,6 +74,7 @@ class TextDictionary {
   uint64_t text_bytes = 0;
 
  private:
+  void measure_entries();
   uint32_t number_groups(std::span<const TextRef> texts);
   uint32_t number_any(std::span<const TextRef> texts);
 

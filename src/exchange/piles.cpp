@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
+#include "base/bit_blocks.h"
 #include "base/probe.h"
 #include "exchange/part.h"
 
@@ -11,6 +13,9 @@ namespace {
 
 // At most one byte in this many may be in batches that overlap others.
 constexpr uint64_t kBytesPerStray = 4;
+// Unless one row in this many goes, reading a bucket to fold it costs more than it saves.
+constexpr uint64_t kRowsPerFolded = 5;
+constexpr size_t kBucketsPerTried = 32;
 
 std::vector<PackedView> views_of(std::span<const StoredRows> batches) {
   std::vector<PackedView> views;
@@ -31,6 +36,17 @@ bool is_sorted(const StoredRows& batch) {
 bool has_loose_texts(const StoredRows& batch) {
   const PackedRows& rows = batch.rows();
   return rows.row_text_bytes > 0 && rows.size >= kSortedBatchRows && rows.within == KeyInterval();
+}
+
+// All keys, unless it has been dealt.
+const KeyInterval& bucket_of(const StoredRows& batch) {
+  static const KeyInterval all;
+  return batch.rows().is_sorted || batch.rows().within.empty() ? all : batch.rows().within;
+}
+
+std::span<const Key> cuts_within(std::span<const Key> cuts, const KeyInterval& keys) {
+  const auto first = std::ranges::upper_bound(cuts, keys.begin);
+  return {first, keys.end ? std::lower_bound(first, cuts.end(), *keys.end) : cuts.end()};
 }
 
 // Small batches share a block.
@@ -84,25 +100,90 @@ rows::Sample sample_of(const Schema& schema, const Batches& batches, size_t coun
   return rows::thin(std::move(sample), count, phase);
 }
 
-std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, const Batches& wave,
-                                               std::span<const Key> cuts, const RowFolds& folds) {
-  std::vector<std::vector<PackedRows>> hands(cuts.size() + 1);
-  std::vector<PackedView> divided;
-  for (const StoredRows& batch : wave) {
-    const std::optional<size_t> hand = rows::hand_of_all(batch.rows(), cuts);
-    const bool may_shrink = (!folds.by_tag.empty() && wave.size() > 1) || has_loose_texts(batch);
-    if (hand && (is_sorted(batch) || !may_shrink)) {
-      hands[*hand].emplace_back(batch.rows()).bytes = batch.view().bytes;
-    } else {
-      divided.push_back(batch.view());
-    }
+void order_by_bucket(Batches& batches) {
+  std::vector<StoredRows*> order;
+  std::ranges::transform(batches, std::back_inserter(order), [](auto& batch) { return &batch; });
+  std::ranges::sort(order, [](const StoredRows* a, const StoredRows* b) {
+    return std::tie(bucket_of(*a).begin, bucket_of(*a).end, a) <
+           std::tie(bucket_of(*b).begin, bucket_of(*b).end, b);
+  });
+  Batches sorted;
+  sorted.reserve(order.size());
+  for (StoredRows* const batch : order) {
+    sorted.push_back(std::move(*batch));
   }
-  if (divided.empty()) return hands;
-  for (size_t i = 0; PackedRows & hand : rows::deal(schema, divided, cuts, folds)) {
-    if (hand.size > 0) hands[i].push_back(std::move(hand));
-    ++i;
+  batches = std::move(sorted);
+}
+
+std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, Batches wave,
+                                               std::span<const Key> cuts,
+                                               std::span<const Key> finer, const RowFolds& folds) {
+  std::vector<std::vector<PackedRows>> hands(cuts.size() + 1);
+  size_t untried = 0;  // Buckets that are still to be passed on without folding.
+  for (auto first = wave.begin(), end = first; first != wave.end(); first = end) {
+    const KeyInterval keys = bucket_of(*first);
+    end = std::find_if(first, wave.end(), [&](auto& each) { return bucket_of(each) != keys; });
+    const bool is_dealt = keys != KeyInterval();
+    const bool is_whole = is_dealt && rows::hand_of_all(first->rows(), cuts);
+    const bool may_fold = !folds.by_tag.empty() && end - first > 1;
+    const bool is_folded = may_fold && (untried == 0 || !is_dealt);
+    if (may_fold && !is_folded) --untried;
+    std::vector<PackedView> read;
+    for (StoredRows& batch : std::span(first, end)) {
+      const std::optional<size_t> hand = rows::hand_of_all(batch.rows(), cuts);
+      const bool is_ready = is_dealt || (finer.empty() && !has_loose_texts(batch));
+      if (hand && (is_sorted(batch) || (is_ready && !is_folded))) {
+        CW_PROBE("exchange.batch_passed_unread");
+        hands[*hand].push_back(std::move(batch).take());
+      } else {
+        CW_PROBE("exchange.batch_read_on_its_way");
+        read.push_back(batch.view());
+      }
+    }
+    if (read.empty()) continue;
+    const uint64_t had = count_rows(schema, read);
+    uint64_t left = 0;
+    for (PackedRows& dealt :
+         rows::deal(schema, read, cuts_within(is_whole ? cuts : finer, keys), folds)) {
+      if (dealt.size == 0) continue;
+      left += dealt.size;
+      dealt.within = dealt.within.intersect(keys);
+      const std::optional<size_t> hand = rows::hand_of_all(dealt, cuts);
+      packed::require(hand.has_value());
+      hands[*hand].push_back(std::move(dealt));
+    }
+    if (is_folded && is_dealt && (had - left) * kRowsPerFolded < had) untried = kBucketsPerTried;
   }
   return hands;
+}
+
+std::optional<std::vector<Key>> cuts_between_buckets(const Batches& batches, uint64_t pile_bytes) {
+  struct Edge {
+    uint64_t ending = 0;
+    uint64_t beginning = 0;
+  };
+  std::map<std::string_view, Edge> edges;
+  uint64_t dealt = 0;
+  for (const StoredRows& batch : batches) {
+    const KeyInterval& keys = bucket_of(batch);
+    if (keys == KeyInterval()) continue;
+    dealt += batch.bytes();
+    edges[keys.begin.bytes].beginning += batch.bytes();
+    if (keys.end) edges[keys.end->bytes].ending += batch.bytes();
+  }
+  const uint64_t all = bytes_of(batches);
+  if (dealt == 0 || all - dealt > all / kBytesPerStray) return std::nullopt;
+  std::vector<Key> cuts;
+  for (uint64_t in_pile = 0, across = 0; const auto& [key, edge] : edges) {
+    in_pile += edge.ending;
+    across -= edge.ending;
+    if (in_pile > pile_bytes * 2 / 3 && across <= in_pile / kBytesPerStray) {
+      cuts.push_back({Bytes(key)});
+      in_pile = 0;
+    }
+    across += edge.beginning;
+  }
+  return cuts;
 }
 
 std::optional<std::vector<Key>> cuts_between_sorted(const Batches& batches, uint64_t pile_bytes) {

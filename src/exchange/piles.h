@@ -24,13 +24,21 @@ void order_by_last_key(const Schema& schema, Batches& batches);
 // Up to `count` keys that stand for the batches' rows. It reads at most a few batches for each.
 rows::Sample sample_of(const Schema& schema, const Batches& batches, size_t count, uint64_t seed);
 
-// The rows between each two cuts.
-std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, const Batches& wave,
-                                               std::span<const Key> cuts, const RowFolds& folds);
+// Brings those of a bucket together, and otherwise keeps their order.
+void order_by_bucket(Batches& batches);
+
+// The rows between each two cuts. A batch that lies between two is not read, unless to fold it. One
+// that is read is also divided at the `finer` cuts, which include the others.
+std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, Batches wave,
+                                               std::span<const Key> cuts,
+                                               std::span<const Key> finer, const RowFolds& folds);
 
 // Cuts that leave most batches whole, about `pile_bytes` apart. None unless most of the rows are in
 // sorted batches that do not overlap.
 std::optional<std::vector<Key>> cuts_between_sorted(const Batches& batches, uint64_t pile_bytes);
+
+// Likewise, but none unless most of the rows have been dealt to buckets already.
+std::optional<std::vector<Key>> cuts_between_buckets(const Batches& batches, uint64_t pile_bytes);
 
 // Puts the batches in their best order, and says whether their rows are then sorted.
 bool put_in_order(const Schema& schema, Batches& batches);

@@ -179,14 +179,4 @@ std::vector<Routed<Shuffle>> plan_shuffle(const Router& router, const Step& step
   return calls;
 }
 
-Route with_cuts(const Route& route, std::span<const Key> cuts) {
-  Route finer{.targets = {route.targets.front()}};
-  std::ranges::set_union(route.cuts, cuts, std::back_inserter(finer.cuts));
-  for (const Key& cut : finer.cuts) {
-    finer.targets.push_back(
-        route.targets[std::ranges::upper_bound(route.cuts, cut) - route.cuts.begin()]);
-  }
-  return finer;
-}
-
 }  // namespace chunkwise::exchange

@@ -15,7 +15,4 @@ inline constexpr uint64_t kMessageCostBytes = 48 << 10;
 std::vector<Routed<Shuffle>> plan_shuffle(const Router& router, const Step& step,
                                           const Placement& table, std::map<NodeId, Input> inputs);
 
-// The same way for each row, with these cuts too.
-Route with_cuts(const Route& route, std::span<const Key> cuts);
-
 }  // namespace chunkwise::exchange

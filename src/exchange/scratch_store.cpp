@@ -2,9 +2,7 @@
 
 #include <ranges>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
-#include "exchange/routes.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -232,21 +230,26 @@ Task<RowCounts> ScratchStore::shuffle(Shuffle call) {
   return once(step, std::move(both));
 }
 
-// The owners then need not read the rows. It is for about so many `bytes` of rows in `keys`.
-Route ScratchStore::to_buckets(const Shuffle& call, const Route& route,
-                               std::span<const KeyInterval> keys, uint64_t bytes) const {
-  if (call.hash_parts <= 1 || !route.targets.front().is_owner) return route;
-  Route finer = with_cuts(route, rows::hash_cuts(call.hash_parts, keys));
-  const bool pays = shuffler_.fills_hands(bytes, finer.targets.size());
-  return pays && CW_OPTIMISE("senders_deal_to_buckets") ? finer : route;
+// The route's cuts, and those that spare its owners from reading the rows. It is for about so many
+// `bytes` of rows in `keys`.
+std::vector<Key> ScratchStore::finer_cuts(const Shuffle& call, const Route& route,
+                                          std::span<const KeyInterval> keys, uint64_t bytes) const {
+  if (call.hash_parts <= 1 || !route.targets.front().is_owner) return route.cuts;
+  std::vector<Key> finer;
+  std::ranges::set_union(route.cuts, rows::hash_cuts(call.hash_parts, keys),
+                         std::back_inserter(finer));
+  if (!shuffler_.fills_hands(bytes, finer.size() + 1)) return route.cuts;
+  CW_PROBE("exchange.dealt_by_sender");
+  return finer;
 }
 
 Task<RowCounts> ScratchStore::send_input(JobScratch& job, const Shuffle& call) {
   // Each run's stay together, since a block with the rows of two outputs packs badly.
   Batches batches = job.take(call.step, call.input);
-  const Route route = to_buckets(call, call.route, std::array{KeyInterval()}, bytes_of(batches));
-  Outbox outbox = outbox_for(call, route);
-  co_await deal(call, std::move(batches), route, outbox);
+  const std::vector<Key> finer =
+      finer_cuts(call, call.route, std::array{KeyInterval()}, bytes_of(batches));
+  Outbox outbox = outbox_for(call, call.route);
+  co_await deal(call, std::move(batches), call.route, finer, outbox);
   RowCounts counts = co_await outbox.finish();
   job.table(call.step.table)->has_sent = true;
   co_return counts;
@@ -254,10 +257,10 @@ Task<RowCounts> ScratchStore::send_input(JobScratch& job, const Shuffle& call) {
 
 Task<RowCounts> ScratchStore::forward(JobScratch& job, const Shuffle& call) {
   JobScratch::Inbox& inbox = job.table(call.step.table)->passing;
-  const Route route = to_buckets(call, call.onward, call.onward_keys, call.onward_bytes);
-  Outbox outbox = outbox_for(call, route);
+  const std::vector<Key> finer = finer_cuts(call, call.onward, call.onward_keys, call.onward_bytes);
+  Outbox outbox = outbox_for(call, call.onward);
   const uint64_t wave_bytes =
-      evened(shuffler_.bytes_of_wave(route.targets.size(), call.folds), call.onward_bytes);
+      evened(shuffler_.bytes_of_wave(finer.size() + 1, call.folds), call.onward_bytes);
   for (bool is_last = false; !is_last;) {
     is_last = inbox.finished_senders == call.upstream.size();
     if (!is_last && inbox.loose_bytes + bytes_of(inbox.stored) < wave_bytes) {
@@ -266,7 +269,7 @@ Task<RowCounts> ScratchStore::forward(JobScratch& job, const Shuffle& call) {
     }
     co_await store_loose(job.account(), inbox);
     order_by_last_key(call.step.schema, inbox.stored);
-    co_await deal(call, std::exchange(inbox.stored, {}), route, outbox);
+    co_await deal(call, std::exchange(inbox.stored, {}), call.onward, finer, outbox);
   }
   co_return co_await outbox.finish();
 }
@@ -299,7 +302,7 @@ Task<Empty> ScratchStore::send(NodeId node, Deliver call) {
 }
 
 Task<> ScratchStore::deal(const Shuffle& call, Batches batches, const Route& route,
-                          Outbox& outbox) {
+                          const std::vector<Key>& finer, Outbox& outbox) {
   uint64_t undealt = 0;
   for (const StoredRows& batch : batches) {
     undealt += batch.rows().size;
@@ -310,7 +313,8 @@ Task<> ScratchStore::deal(const Shuffle& call, Batches batches, const Route& rou
     }
     return outbox.add(std::move(hands));
   };
-  co_await shuffler_.deal(call.step.schema, std::move(batches), route.cuts, call.folds, take);
+  co_await shuffler_.deal(call.step.schema, std::move(batches), route.cuts, finer, call.folds,
+                          take);
   if (undealt == 0 || call.folds.by_tag.empty()) co_return;
   CW_PROBE("exchange.rows_folded");
   outbox.count_folded(undealt);

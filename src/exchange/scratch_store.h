@@ -79,13 +79,14 @@ class ScratchStore {
   Task<RowCounts> once(Step step, Begin begin);
 
   Task<RowCounts> shuffle(Shuffle call);
-  Route to_buckets(const Shuffle& call, const Route& route, std::span<const KeyInterval> keys,
-                   uint64_t bytes) const;
+  std::vector<Key> finer_cuts(const Shuffle& call, const Route& route,
+                              std::span<const KeyInterval> keys, uint64_t bytes) const;
   Task<RowCounts> send_input(JobScratch& job, const Shuffle& call);
   Task<RowCounts> forward(JobScratch& job, const Shuffle& call);
   Task<> check_senders(const Shuffle& call, const JobScratch::Inbox& inbox);
   Outbox outbox_for(const Shuffle& shuffle, const Route& route);
-  Task<> deal(const Shuffle& call, Batches batches, const Route& route, Outbox& outbox);
+  Task<> deal(const Shuffle& call, Batches batches, const Route& route,
+              const std::vector<Key>& finer, Outbox& outbox);
   Task<Empty> send(NodeId node, Deliver call);
   Task<Empty> deliver(Deliver call);
   Task<> store_loose(Account job, JobScratch::Inbox& inbox);

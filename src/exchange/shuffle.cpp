@@ -143,17 +143,19 @@ Task<rows::Sample> Shuffler::sample(Schema schema, Batches batches, size_t count
               batches = std::move(batches)] { return sample_of(schema, batches, count, seed); });
 }
 
-Task<> Shuffler::deal(Schema schema, Batches batches, std::vector<Key> cuts, RowFolds folds,
-                      TakeHands take) {
-  const uint64_t wave_bytes = bytes_of_wave(cuts.size() + 1, folds);
+Task<> Shuffler::deal(Schema schema, Batches batches, std::vector<Key> cuts, std::vector<Key> finer,
+                      RowFolds folds, TakeHands take) {
+  const uint64_t wave_bytes = bytes_of_wave(finer.size() + 1, folds);
+  order_by_bucket(batches);
   std::vector<Batches> waves = waves_of(std::move(batches), wave_bytes);
-  const auto plan = std::make_shared<const std::tuple<Schema, std::vector<Key>, RowFolds>>(
-      std::move(schema), std::move(cuts), std::move(folds));
+  const auto plan =
+      std::make_shared<const std::tuple<Schema, std::vector<Key>, std::vector<Key>, RowFolds>>(
+          std::move(schema), std::move(cuts), std::move(finer), std::move(folds));
   co_await for_each(waves.size(), wave_bytes, [&](size_t index) -> Task<> {
     const uint64_t bytes = bytes_of(waves[index]);
     co_await take(co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
-      const auto& [own_schema, own_cuts, own_folds] = *plan;
-      return deal_wave(own_schema, std::exchange(wave, {}), own_cuts, own_folds);
+      const auto& [own_schema, own_cuts, own_finer, own_folds] = *plan;
+      return deal_wave(own_schema, std::exchange(wave, {}), own_cuts, own_finer, own_folds);
     }));
   });
 }
@@ -183,7 +185,7 @@ Task<> Shuffler::fill(const Account& job, const Schema& schema, Batches batches,
     }
   };
   order_by_last_key(schema, divided);
-  co_await deal(schema, std::move(divided), std::move(cuts), {}, take);
+  co_await deal(schema, std::move(divided), cuts, cuts, {}, take);
 }
 
 Task<std::vector<Pile>> Shuffler::divide(const Account& job, const Schema& schema, Batches batches,
@@ -228,6 +230,7 @@ Task<std::vector<SegmentPtr>> Shuffler::make_parts(Account job, Schema schema, B
   const uint64_t pile_bytes = bytes_of_pile(total, blocking.has_buckets);
   std::optional<std::vector<Key>> cuts = cuts_between_sorted(batches, pile_bytes);
   const bool must_sort = !cuts && !blocking.has_buckets;
+  if (!cuts) cuts = cuts_between_buckets(batches, pile_bytes);
   if (!cuts && blocking.hash_parts > 0 && total / pile_bytes <= most_hands()) {
     cuts = rows::hash_cuts(blocking.hash_parts, keys);
   }

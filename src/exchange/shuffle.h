@@ -30,8 +30,9 @@ class Shuffler {
 
   Task<rows::Sample> sample(Schema schema, Batches batches, size_t count);
 
-  Task<> deal(Schema schema, Batches batches, std::vector<Key> cuts, RowFolds folds,
-              TakeHands take);
+  // The two kinds of cuts are as for deal_wave.
+  Task<> deal(Schema schema, Batches batches, std::vector<Key> cuts, std::vector<Key> finer,
+              RowFolds folds, TakeHands take);
 
   // Parts whose labels tile `keys`, in key order.
   Task<std::vector<SegmentPtr>> make_parts(Account job, Schema schema, Batches batches,

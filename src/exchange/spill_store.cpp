@@ -56,6 +56,11 @@ PackedView StoredRows::view() const {
   return {rows_, *packed};
 }
 
+PackedRows StoredRows::take() && {
+  rows_.bytes = resident_.use_count() == 1 ? std::move(resident_->bytes) : Bytes(view().bytes);
+  return std::move(rows_);
+}
+
 SpillStore::SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance,
                        DiskFitness* fitness)
     : env_(env),

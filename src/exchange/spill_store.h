@@ -26,6 +26,7 @@ class StoredRows {
   size_t packed_bytes() const { return packed_bytes_; }
   // Throws kScratchLost if its file has gone bad.
   PackedView view() const;
+  PackedRows take() &&;  // Likewise.
 
   void move_positions(const Schema& schema, ColumnIndex position, int64_t distance) {
     rows_.move_positions(schema, position, distance);
@@ -37,7 +38,7 @@ class StoredRows {
 
   PackedRows rows_;
   size_t packed_bytes_ = 0;
-  std::shared_ptr<const Resident> resident_;
+  std::shared_ptr<Resident> resident_;
   // If it was spilled:
   ImagePtr file_;
   size_t offset_ = 0;

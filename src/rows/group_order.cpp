@@ -9,6 +9,7 @@
 #include "base/choose.h"
 #include "base/leading_hash.h"
 #include "base/packed_columns.h"
+#include "rows/sort.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -29,8 +30,8 @@ class Grouper {
     const ColumnView& leading = rows.columns[schema.key[0]];
     const auto* const positions = static_cast<const int64_t*>(rows.columns[schema.key[1]].values);
     if (!is_text(schema.columns[schema.key[0]].type)) {
-      number(static_cast<const int64_t*>(leading.values), rows.size);
-      sort_groups([](uint32_t, uint32_t) { return false; });
+      number(static_cast<const int64_t*>(leading.values), rows.size, schema.is_hashed());
+      sort_words();
       return place_rows(groups_, positions);
     }
     renew(hashes_, leading.dictionary_size);
@@ -42,10 +43,11 @@ class Grouper {
   }
 
  private:
-  // Fills `groups_` for so many items, and `hashes_` for their groups.
-  void number(const int64_t* words, uint32_t items) {
+  // Fills `groups_` for so many items, and `hashes_` for their groups: with the words themselves,
+  // unless they `are_hashed`.
+  void number(const int64_t* words, uint32_t items, bool are_hashed) {
     uint32_t* __restrict const groups = renew(groups_, items);
-    int64_t* __restrict const hashes = renew(hashes_, items);
+    int64_t* const hashes = renew(hashes_, items);
     find_leading_hashes(ColumnType::kInt, {words}, {hashes, items});
     // The table grows with the groups, which are often far fewer than the items.
     counts_.assign(std::bit_ceil(std::min(last_groups_, items) * kSlotsPerGroup), kNoItem);
@@ -66,11 +68,12 @@ class Grouper {
         }
       }
     }
+    const int64_t* const keys = are_hashed ? hashes : words;
     uint32_t count = 0;
     for (uint32_t item = 0; item < items; ++item) {
       const uint32_t first = std::exchange(groups[item], count);
       groups[item] = groups[first];
-      hashes[count] = hashes[item];
+      hashes[count] = keys[item];
       count += first == item ? 1 : 0;
     }
     hashes_.resize(last_groups_ = count);
@@ -117,6 +120,14 @@ class Grouper {
     return most <= kMostForInsertion;
   }
 
+  void sort_words() {
+    const auto less = [&](uint32_t a, uint32_t b) { return hashes_[a] < hashes_[b]; };
+    if (sort_roughly(hashes_, sorted_)) return insert_each(sorted_, less);
+    const Schema words{.columns = {{}}, .key = {0}};
+    std::ranges::copy(key_order(words, {hashes_.size(), {{.values = hashes_.data()}}}),
+                      sorted_.begin());
+  }
+
   template <class Less>
   void sort_groups(const Less& entry_less) {
     const auto less = [&](uint32_t a, uint32_t b) {
@@ -136,6 +147,20 @@ class Grouper {
       }
       items[place] = item;
     }
+  }
+
+  // Whether that is so within the groups of many of the first rows.
+  bool interleave(std::span<const uint32_t> groups, const int64_t* positions) {
+    constexpr size_t kRowsPerTried = 8;
+    constexpr size_t kTriedPerFall = 64;
+    int64_t* const lasts = hashes_.data();
+    const size_t tried = groups.size() / kRowsPerTried;
+    size_t falls = 0;
+    for (size_t row = 0; row < tried; ++row) {
+      falls += positions[row] < std::exchange(lasts[groups[row]], positions[row]) ? 1 : 0;
+    }
+    std::fill_n(lasts, sorted_.size(), INT64_MIN);
+    return falls * kTriedPerFall > tried;
   }
 
   std::vector<uint32_t> place_rows(std::span<const uint32_t> groups, const int64_t* positions) {
@@ -159,11 +184,11 @@ class Grouper {
       lasts[group] = positions[row];
       out[ends[group]++] = row;
     };
-    // The rows are stretches that rise, one from each run. Those of many writers or of several
-    // outputs interleave, so they are put in order first, unless few have a group to share.
+    // The rows are stretches that rise, one from each run. Those of several outputs interleave, so
+    // they are put in order first, unless few have a group to share.
     const std::span all(positions, groups.size());
     const auto less = [=](uint32_t a, uint32_t b) { return positions[a] < positions[b]; };
-    if (groups.size() < 2 * sorted_.size() || std::ranges::is_sorted(all)) {
+    if (groups.size() < 2 * sorted_.size() || !interleave(groups, positions)) {
       std::ranges::for_each(std::views::iota(uint32_t{0}, uint32_t(groups.size())), place);
     } else {
       if (sort_roughly(all, by_position_)) insert_each(by_position_, less);
@@ -205,9 +230,17 @@ class Grouper {
 
 }  // namespace
 
-bool has_hashed_groups(const Schema& schema) {
-  return schema.is_hashed() && schema.key.size() == 2 &&
-         schema.columns[schema.key[1]].type == ColumnType::kInt;
+bool are_grouped_best(const Schema& schema, const ColumnBatch& rows) {
+  constexpr size_t kTriedRows = 512;
+  constexpr size_t kRowsPerFall = 16;
+  if (schema.key.size() != 2 || schema.columns[schema.key[1]].type != ColumnType::kInt)
+    return false;
+  if (schema.is_hashed()) return true;
+  if (!is_word(schema.columns[schema.key[0]].type) || rows.size < kTriedRows) return false;
+  const auto* const words = static_cast<const int64_t*>(rows.columns[schema.key[0]].values);
+  const size_t falls = std::transform_reduce(words + 1, words + kTriedRows, words, size_t{0},
+                                             std::plus(), std::less());
+  return falls * kRowsPerFall > kTriedRows;
 }
 
 std::vector<uint32_t> group_order(const Schema& schema, const ColumnBatch& rows) {

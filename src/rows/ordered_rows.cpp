@@ -4,7 +4,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "base/optimisation.h"
 #include "rows/group_order.h"
 #include "rows/sort.h"
 
@@ -13,7 +12,8 @@ namespace {
 
 template <class T>
 const T* gather(const void* array, std::span<const uint32_t> rows, packed::Unset<uint64_t>& room) {
-  T* __restrict const out = reinterpret_cast<T*>(packed::renew(room, rows.size()));
+  T* __restrict const out =
+      reinterpret_cast<T*>(packed::renew(room, rows.size() * sizeof(T) / sizeof(uint64_t) + 1));
   for (size_t i = 0; i < rows.size(); ++i) {
     out[i] = static_cast<const T*>(array)[rows[i]];
   }
@@ -26,7 +26,8 @@ OrderedRows::OrderedRows(Schema schema)
     : schema_(std::move(schema)),
       columns_(schema_.columns.size()),
       decimals_(columns_.size()),
-      entries_(columns_.size()) {}
+      entries_(columns_.size()),
+      ranked_(columns_.size()) {}
 
 void OrderedRows::open(std::vector<PackedView> batches, bool sorted) {
   thread_local uint64_t last_id = 0;
@@ -41,9 +42,7 @@ void OrderedRows::open(std::vector<PackedView> batches, bool sorted) {
   if (sorted) return;
   const ColumnIndex index = schema_.key.front();
   if (is_text(schema_.columns[index].type)) merge_entries(index);
-  order_ = has_hashed_groups(schema_) && CW_OPTIMISE("buckets_grouped")
-               ? group_order(schema_, keys())
-               : key_order(schema_, keys());
+  order_ = (are_grouped_best(schema_, keys()) ? group_order : key_order)(schema_, keys());
 }
 
 // Leaves a text column with one entry for each text.
@@ -78,6 +77,42 @@ const ColumnData* OrderedRows::decimal_words(ColumnIndex index) {
   if (!packed::has_decimal_words(schema_, index, batches_)) return nullptr;
   packed::unpack_decimals(words, schema_, index, batches_);
   return &words;
+}
+
+bool OrderedRows::has_few_texts(ColumnIndex index) {
+  constexpr uint32_t kRowsPerEntry = 4;
+  constexpr uint32_t kMostTexts = 1024;
+  const auto count = [&] { return column(index).view().dictionary_size; };
+  if (count() > size_ / kRowsPerEntry) return false;
+  // The keys' views must stay as they are.
+  if (std::ranges::count(schema_.key, index) == 0) merge_entries(index);
+  return count() <= kMostTexts;
+}
+
+// A whole column is gathered at once, while it is in the cache.
+std::optional<ColumnView> OrderedRows::ranked(ColumnIndex index, bool as_words) {
+  Ranked& own = ranked_[index][as_words ? 1 : 0];
+  if (own.id == id_) return own.view;
+  const bool has_texts = !as_words && is_text(schema_.columns[index].type);
+  const bool stays = order_.empty() || has_texts || is_unpacked_[index];
+  if (!as_words && !stays) unpack_column(spare_, schema_, index, batches_);
+  const ColumnData& from = as_words ? *decimal_words(index) : stays ? column(index) : spare_;
+  const bool is_too_many = has_texts && !order_.empty() && !has_few_texts(index);
+  own.id = id_;
+  if (is_too_many) return own.view = std::nullopt;
+  ColumnView view = from.view();
+  view.dictionary_id = has_texts ? id_ : 0;
+  view.decimal_words = as_words;
+  if (order_.empty()) return own.view = view;
+  if (from.nullable) view.nulls = gather<uint8_t>(view.nulls, order_, own.nulls);
+  if (from.type == ColumnType::kBool) {
+    view.values = gather<uint8_t>(view.values, order_, own.values);
+  } else if (has_texts) {
+    view.values = gather<uint32_t>(view.values, order_, own.values);
+  } else {
+    view.values = gather<uint64_t>(view.values, order_, own.values);
+  }
+  return own.view = view;
 }
 
 std::span<const packed::TextRef> OrderedRows::entries(ColumnIndex index) {
@@ -131,45 +166,35 @@ const ColumnBatch& RowWindow::show(OrderedRows& rows, uint32_t rank, uint32_t co
   for (Shown& shown : shown_) {
     const bool may_have_words =
         allows_decimal_words_ && std::ranges::count(rows.schema().key, shown.index) == 0;
-    const ColumnData* const words = may_have_words ? rows.decimal_words(shown.index) : nullptr;
-    const ColumnData& column = words != nullptr ? *words : rows.column(shown.index);
+    const bool as_words = may_have_words && rows.decimal_words(shown.index) != nullptr;
     ColumnView& view = batch_.columns[shown.index];
-    if (!rows.order().empty()) {
-      view = copy(rows, column, rows.order().subspan(rank, count), shown);
-    } else {
-      view = column.view();
-      view.values = column.values.data() + rank * value_width(column.type);
-      if (column.nullable) view.nulls += rank;
-      view.dictionary_id = is_text(column.type) ? rows.id() : 0;
+    const std::optional<ColumnView> all = rows.ranked(shown.index, as_words);
+    if (!all) {
+      view = copy_texts(rows, rows.order().subspan(rank, count), shown);
+      continue;
     }
-    view.decimal_words = words != nullptr;
+    const ColumnType type = as_words ? ColumnType::kInt : rows.schema().columns[shown.index].type;
+    view = *all;
+    view.values = static_cast<const char*>(view.values) + rank * value_width(type);
+    if (view.nulls != nullptr) view.nulls += rank;
   }
   return batch_;
 }
 
-// A bucket's dictionary is too large for an engine to go through, so each batch gets its own.
-ColumnView RowWindow::copy(OrderedRows& rows, const ColumnData& column,
-                           std::span<const uint32_t> order, Shown& shown) {
-  const ColumnView from = column.view();
-  ColumnView view;
-  if (column.nullable) view.nulls = gather<uint8_t>(from.nulls, order, shown.nulls);
-  if (column.type == ColumnType::kBool) {
-    view.values = gather<uint8_t>(from.values, order, shown.values);
-  } else if (!is_text(column.type)) {
-    view.values = gather<uint64_t>(from.values, order, shown.values);
-  } else {
-    packed::gather_texts(from, rows.entries(shown.index), order, texts_);
-    dictionary_.build(texts_, /*grouped=*/shown.index == rows.schema().key.front());
-    const auto& lengths = dictionary_.lengths;
-    *packed::renew(shown.offsets, lengths.size() + 1) = 0;
-    std::inclusive_scan(lengths.begin(), lengths.end(), shown.offsets.begin() + 1);
-    dictionary_.copy_texts(
-        packed::renew(shown.text, dictionary_.text_bytes + sizeof(packed::TextRef)));
-    std::swap(shown.codes, dictionary_.codes);
-    view = {shown.codes.data(), view.nulls, shown.offsets.data(), shown.text.data(),
-            static_cast<uint32_t>(lengths.size())};
-  }
-  return view;
+// Each batch gets a dictionary of its own.
+ColumnView RowWindow::copy_texts(OrderedRows& rows, std::span<const uint32_t> order, Shown& shown) {
+  const ColumnView from = rows.column(shown.index).view();
+  packed::gather_texts(from, rows.entries(shown.index), order, texts_);
+  dictionary_.build(texts_, /*grouped=*/shown.index == rows.schema().key.front());
+  const auto& lengths = dictionary_.lengths;
+  *packed::renew(shown.offsets, lengths.size() + 1) = 0;
+  std::inclusive_scan(lengths.begin(), lengths.end(), shown.offsets.begin() + 1);
+  dictionary_.copy_texts(
+      packed::renew(shown.text, dictionary_.text_bytes + sizeof(packed::TextRef)));
+  std::swap(shown.codes, dictionary_.codes);
+  return {shown.codes.data(),
+          from.nulls != nullptr ? gather<uint8_t>(from.nulls, order, shown.nulls) : nullptr,
+          shown.offsets.data(), shown.text.data(), static_cast<uint32_t>(lengths.size())};
 }
 
 }  // namespace chunkwise::rows

@@ -2,6 +2,8 @@
 // into memory that the next batches use again. Not thread-safe.
 #pragma once
 
+#include <array>
+
 #include "base/packed_columns.h"
 #include "base/packed_rows.h"
 
@@ -25,6 +27,9 @@ class OrderedRows {
   const ColumnData* decimal_words(ColumnIndex index);
   // Those of a text column's dictionary.
   std::span<const packed::TextRef> entries(ColumnIndex index);
+  // The column, or its decimal words, in key order. None for texts that are too many for an engine
+  // to go through. It is valid until they are opened again.
+  std::optional<ColumnView> ranked(ColumnIndex index, bool as_words);
   // The row at each rank. It is empty if the batches were sorted.
   std::span<const uint32_t> order() const { return order_; }
 
@@ -36,7 +41,15 @@ class OrderedRows {
   std::vector<PackedRows> pack(uint32_t most);
 
  private:
+  struct Ranked {
+    uint64_t id = 0;  // Of the rows that it has.
+    std::optional<ColumnView> view;
+    packed::Unset<uint64_t> values;
+    packed::Unset<uint64_t> nulls;
+  };
+
   const ColumnBatch& keys();
+  bool has_few_texts(ColumnIndex index);
   void merge_entries(ColumnIndex index);
 
   const Schema schema_;
@@ -47,6 +60,8 @@ class OrderedRows {
   std::vector<bool> is_unpacked_;
   std::vector<ColumnData> decimals_;                     // Empty until they are asked for.
   std::vector<packed::Unset<packed::TextRef>> entries_;  // By column, once they are asked for.
+  std::vector<std::array<Ranked, 2>> ranked_;            // By column: itself, and its words.
+  ColumnData spare_;
   ColumnBatch keys_;
   std::vector<uint32_t> order_;
   packed::TextDictionary dictionary_;
@@ -66,15 +81,13 @@ class RowWindow {
  private:
   struct Shown {
     ColumnIndex index = 0;
-    packed::Unset<uint64_t> values;
     packed::Unset<uint64_t> nulls;
     packed::Unset<uint32_t> codes;
     packed::Unset<uint32_t> offsets;
     packed::Unset<char> text;
   };
 
-  ColumnView copy(OrderedRows& rows, const ColumnData& column, std::span<const uint32_t> order,
-                  Shown& shown);
+  ColumnView copy_texts(OrderedRows& rows, std::span<const uint32_t> order, Shown& shown);
 
   std::vector<Shown> shown_;
   bool allows_decimal_words_ = false;

@@ -6,8 +6,10 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/key_sketch.h"
 #include "base/optimisation.h"
 #include "program/compare.h"
+#include "rows/run_dealer.h"
 #include "rows/sort.h"
 #include "runtime/group_index.h"
 #include "runtime/key_sample.h"
@@ -185,6 +187,7 @@ std::vector<WrittenRun> RunMaker::finish(std::span<CallTable> calls, RunWriter& 
   take(calls, true);
   std::vector<WrittenRun> all;
   for (Run& run : runs_) {
+    if (run.dealer) run.dealer->finish(run.rows.batches);
     if (run.rows.batches.empty()) continue;
     WrittenRun& written = all.emplace_back(std::move(run.written));
     written.ticks = next_tick_;
@@ -203,17 +206,17 @@ void RunMaker::take(std::span<CallTable> calls, bool are_last) {
     const Output& output = outputs_[index];
     if (output.sink >= calls.size()) throw Error(ErrorCode::kCorrupt, "an output has no sink");
     CallTable& table = calls[output.sink];
-    if (are_last && table.size() < output.least_rows && runs_[index].rows.batches.empty()) continue;
+    if (are_last && table.size() < output.least_rows && !runs_[index].dealer) continue;
     const CallTable taken = take_rows(index, table, are_last);
     if (taken.size() == 0) continue;
     try {
       if (output.split_by.empty()) {
-        add_rows(output, taken, runs_[index]);
+        add_rows(output, taken, are_last, runs_[index]);
         continue;
       }
       table = write_apart(output, taken, [&](const CallTable& rows, Value group) {
         runs_.push_back({{.sink = output.sink, .group = std::move(group)}, {output.schema}});
-        add_rows(output, rows, runs_.back());
+        add_rows(output, rows, /*are_last=*/true, runs_.back());
       });
       if (program_.sinks[output.sink].fold == Fold::kSum) {
         table.operands[0] = ValueColumn(std::vector<int64_t>(table.size()));
@@ -246,11 +249,12 @@ CallTable RunMaker::take_rows(size_t index, CallTable& table, bool are_last) {
   return pick(all, taken);
 }
 
-void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) const {
+void RunMaker::add_rows(const Output& output, const CallTable& calls, bool are_last,
+                        Run& run) const {
   std::optional<RecordBatch> made =
       make_rows(program_, output, calls, run.written.boxes, RowUse::kPacked);
   if (!made) throw Misfit{{sighting_of(output.sink, calls)}};
-  if (run.ends || run.rows.batches.empty()) {
+  if (run.ends || !run.dealer) {
     const ColumnBatch view = made->view(output.schema);
     auto ends = run.is_sorted ? rows::ends_if_sorted(output.schema, view) : std::nullopt;
     run.is_sorted = ends && (!run.ends || run.ends->second < ends->first);
@@ -259,7 +263,14 @@ void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) 
     }
     run.ends = extend_ends(std::move(run.ends), std::move(ends));
   }
-  run.rows.add(*made, run.is_sorted);
+  if (!run.dealer) run.dealer = std::make_shared<rows::RunDealer>(output.schema);
+  const size_t sketches = run.rows.hashes.size();
+  if (!run.is_sorted) append_sketches(run.rows.hashes, output.schema, *made);
+  if (run.is_sorted || !run.dealer->add(*made, are_last, run.rows.batches)) {
+    run.rows.hashes.resize(sketches);
+    run.rows.add(*made, run.is_sorted);
+  }
+  if (are_last) run.dealer->finish(run.rows.batches);
 }
 
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,10 @@
 #include "runtime/collector.h"
 
 namespace chunkwise {
+
+namespace rows {
+class RunDealer;
+}
 
 inline constexpr size_t kFewGroups = 64;
 
@@ -110,12 +115,13 @@ class RunMaker {
     RunRows rows;
     bool is_sorted = true;
     std::optional<std::pair<Key, Key>> ends;
-    CallTable first_call;  // With Output::keeps_ends, once there has been one.
+    CallTable first_call;                     // With Output::keeps_ends, once there has been one.
+    std::shared_ptr<rows::RunDealer> dealer;  // Once it has had rows.
   };
 
   void take(std::span<CallTable> calls, bool are_last);
   CallTable take_rows(size_t index, CallTable& table, bool are_last);
-  void add_rows(const Output& output, const CallTable& calls, Run& run) const;
+  void add_rows(const Output& output, const CallTable& calls, bool are_last, Run& run) const;
 
   const Program& program_;
   std::span<const Output> outputs_;

@@ -238,7 +238,7 @@ class LargeCluster {
     const Traffic orders(cluster, "exchange.shuffle");
     const Traffic exchange(cluster, "exchange.");
     const ProbeCount samples("exchange.runs_sampled");
-    const ProbeCount deals("optimisation.senders_deal_to_buckets");
+    const ProbeCount deals("exchange.dealt_by_sender");
     const ScratchTable table = co_await link.space().gather(std::move(request));
     co_await link.space().prepare({table.id}, /*for_round=*/false);
     EXPECT_EQ(table.rows, counts.rows);

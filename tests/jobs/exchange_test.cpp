@@ -1,6 +1,9 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <numeric>
 
 #include "base/leading_hash.h"
+#include "base/size_cap.h"
 #include "jobs/regrouping.h"
 
 namespace chunkwise {
@@ -91,6 +94,56 @@ TEST(Exchange, LeavesSortedRunsWhereTheyAre) {
       };
       EXPECT_EQ(std::ranges::any_of(job.placement.cuts, straddles), !whole_keys);
     }
+  }
+}
+
+TEST(Exchange, PassesMostBucketsOnWithoutReadingThem) {
+  for (const bool in_buckets : {false, true}) {
+    Regrouping job({.nodes = 3, .jobs = {.least_piece_time = 1s}});
+    job.deals = true;
+    job.in_buckets = in_buckets;
+    job.has_hot_group = false;
+    const ProbeCount passed("exchange.batch_passed_unread");
+    const ProbeCount read("exchange.batch_read_on_its_way");
+    job.at = [&](std::string_view stage) -> Task<> {
+      if (stage == "read") EXPECT_GT(passed(), 2 * read());
+      co_return;
+    };
+    run_and_check(job);
+    EXPECT_EQ(job.placement.nodes.size(), job.cluster.size);
+  }
+}
+
+TEST(Exchange, KeepsTheOrderOfDealtRowsThroughHopsSpillsAndLosses) {
+  const absl::Cleanup restore = [] { SizeCap::ceiling = UINT64_MAX; };
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(seed);
+    SizeCap::ceiling = seed % 3 == 0 ? 20 : 200;
+    Regrouping job({.seed = seed,
+                    .nodes = seed < 8 ? 5U : 18U,
+                    .cell_size = seed < 8 ? 32U : 3U,
+                    .ranges = 36,
+                    .jobs = {.job_memory_bytes = kLittleMemory << seed % 3 * 2}});
+    job.deals = true;
+    job.in_buckets = seed % 2 == 0;
+    job.has_hot_group = seed % 4 < 2;
+    job.whole_keys = seed % 8 < 4;
+    job.copies = seed % 5 == 0;
+    Simulator& simulator = job.cluster.simulator;
+    simulator.network_faults().duplicate = 0.05;
+    const ProbeCount dealt("rows were dealt by their writer");
+    bool is_written = false;
+    job.at = [&](std::string_view) -> Task<> {
+      is_written = true;
+      co_return;
+    };
+    const auto running = job.cluster.start(0, {}, {.timeout = 5min});
+    ASSERT_TRUE(simulator.run_until([&] { return is_written; }, 1min));
+    simulator.run_for(1us * simulator.random().below(15'000));
+    job.cluster.machine(1 + simulator.random().below(job.cluster.size - 1)).kill();
+    job.check(job.cluster.wait(running));
+    EXPECT_GT(dealt(), 0);
+    expect_all_freed(job);
   }
 }
 

@@ -5,8 +5,10 @@
 #include <random>
 #include <ranges>
 
+#include "base/key_sketch.h"
 #include "exchange/space.h"
 #include "jobs/job_cluster.h"
+#include "rows/run_dealer.h"
 #include "rows/sort.h"
 
 namespace chunkwise {
@@ -75,6 +77,7 @@ class Regrouping {
   bool has_hot_group = true;  // It has a third of the records.
   size_t note_bytes = 21;     // In each row.
   bool copies = false;        // The regrouped records are written and gathered once more.
+  bool deals = false;         // Pieces deal their rows to buckets.
   std::function<Task<>(std::string_view stage)> at;  // Called as the job goes.
   uint64_t attempts = 0;
   exchange::Placement placement;  // Of the regrouped records.
@@ -122,6 +125,15 @@ class Regrouping {
     return field.index() == 0 ? 0 : std::get<int64_t>(field);
   }
 
+  static RunRows dealt(const Schema& schema, RecordBatch& rows) {
+    RunRows run{schema};
+    append_sketches(run.hashes, schema, rows);
+    rows::RunDealer dealer(run.schema);
+    if (!dealer.add(rows, /*are_last=*/false, run.batches)) return RunRows::of(schema, rows);
+    dealer.finish(run.batches);
+    return run;
+  }
+
   Task<PieceResult> run_piece(Env& env, PieceTask task) {
     const PieceCode& code = task.round->code;
     const Schema schema = code.program == "count" ? counts_schema() : records_schema();
@@ -158,7 +170,8 @@ class Regrouping {
     }
     if (rows.size > 0) {
       const auto ends = rows::ends_if_sorted(schema, rows.view(schema));
-      result.runs.push_back(RunRows::of(schema, rows, ends.has_value()));
+      result.runs.push_back(deals && !ends ? dealt(schema, rows)
+                                           : RunRows::of(schema, rows, ends.has_value()));
       said.run = result.runs.back().describe(task.first_run);
       said.run->ends = ends;
     }

@@ -148,7 +148,11 @@ ValueColumn ColumnBuilder::take() {
   packed_ = Tag::kFailed;
   forget_texts();
   if (!flat_.nones.empty()) flat_.nones.resize(flat_.size());
-  return ValueColumn::of_scalars(std::exchange(flat_, {}));
+  Scalars taken = std::exchange(flat_, {});
+  // The next portion of calls is about as large.
+  constexpr size_t kMostReserved = 1 << 15;
+  if (taken.size() < kMostReserved) flat_.words.reserve(taken.size() + taken.size() / 2);
+  return ValueColumn::of_scalars(std::move(taken));
 }
 
 }  // namespace chunkwise::codegen

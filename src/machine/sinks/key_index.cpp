@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kLeastSlots = 256;
 constexpr size_t kLeastLargeSlots = 32768;
-constexpr size_t kMostToSort = 1000;
 constexpr size_t kLeastForgotten = 1024;
 
 // A second probe is a mispredicted branch, so tables are sparse until the cache matters more.
@@ -88,6 +87,7 @@ KeyIndex::KeyIndex(KeyIndexState& state, uint32_t words) : state_(state), stride
 }
 
 void KeyIndex::allocate(size_t slots) {
+  used_.clear();
   entries_.clear();
   entries_.resize(slots * stride_);
   state_ = {entries_.data(), static_cast<uint64_t>(std::countl_zero(slots) + 1), slots - 1};
@@ -95,39 +95,49 @@ void KeyIndex::allocate(size_t slots) {
 
 void KeyIndex::commit(uint64_t* entry, uint32_t group) {
   entry[0] = uint64_t{group} + 1;
-  const size_t slots = slots_for(++used_);
+  used_.push_back(entry);
+  if (32 * used_.size() <= state_.mask) return;
+  const size_t slots = slots_for(used_.size());
   if (slots > state_.mask + 1) rebuild(slots < kLeastLargeSlots ? 2 * slots : slots, first_group_);
 }
 
 void KeyIndex::forget_below(uint32_t group) {
-  // Each slot that is cleared must pay for itself.
-  constexpr size_t kSlotsPerForgotten = 8;
-  if (group - first_group_ < std::max(kLeastForgotten, state_.mask / kSlotsPerForgotten)) return;
+  // Each key that is moved must pay for itself.
+  if (group - first_group_ < std::max(kLeastForgotten, used_.size() / 3)) return;
   CW_PROBE("codegen.keys_forgotten");
   rebuild(state_.mask + 1, first_group_ = group);
 }
 
-void KeyIndex::rebuild(size_t slots, uint32_t first_group) {
-  const std::vector<uint64_t> old = std::move(entries_);
-  allocate(slots);
-  // Frequent keys tend to come early, and so get the slots that are tried first.
-  std::vector<const uint64_t*> in_order;
-  for (const uint64_t* from = old.data(); from != old.data() + old.size(); from += stride_) {
-    if (from[0] > first_group) in_order.push_back(from);
+// A free entry may keep its key's words.
+void KeyIndex::free_used() {
+  for (uint64_t* const entry : used_) {
+    entry[0] = 0;
   }
-  used_ = in_order.size();
-  if (used_ < kMostToSort && first_group == 0)
-    std::ranges::sort(in_order, {}, [](const uint64_t* e) { return *e; });
-  for (const uint64_t* from : in_order) {
+  used_.clear();
+}
+
+// Frequent keys tend to come early, and so get the slots that are tried first.
+void KeyIndex::rebuild(size_t slots, uint32_t first_group) {
+  moving_.resize((used_.size() + 1) * stride_);
+  uint64_t* end = moving_.data();
+  for (const uint64_t* const entry : used_) {
+    if (entry[0] <= first_group) continue;
+    for (size_t i = 0; i < stride_; ++i)
+      *end++ = entry[i];
+  }
+  slots == state_.mask + 1 ? free_used() : allocate(slots);
+  for (const uint64_t* from = moving_.data(); from != end; from += stride_) {
     uint64_t hash = 0;
     for (size_t i = 1; i < stride_; ++i)
       hash = stir_word(hash, from[i]);
     size_t slot = hash_of_state(hash) >> state_.shift;
     while (entries_[slot * stride_] != 0)
       slot = (slot + 1) & state_.mask;
+    uint64_t* const entry = used_.emplace_back(&entries_[slot * stride_]);
     for (size_t i = 0; i < stride_; ++i)
-      entries_[slot * stride_ + i] = from[i];
+      entry[i] = from[i];
   }
+  if (moving_.size() > kLeastLargeSlots) moving_ = std::vector<uint64_t>();
 }
 
 void KeyIndex::find_all(const PickedWords* keys, std::span<uint32_t> groups) const {
@@ -141,7 +151,9 @@ uint32_t KeyIndex::find(const PickedWords* keys, size_t call) const {
 void KeyIndex::clear() {
   first_group_ = 0;
   // The next stretch is likely to have as many keys as this one.
-  if (used_ > 0) allocate(std::min<size_t>(state_.mask + 1, slots_for(std::exchange(used_, 0))));
+  if (used_.empty()) return;
+  const size_t slots = std::min<size_t>(state_.mask + 1, slots_for(used_.size()));
+  slots < kLeastLargeSlots&& slots == state_.mask + 1 ? free_used() : allocate(slots);
 }
 
 }  // namespace chunkwise::codegen

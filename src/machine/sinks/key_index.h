@@ -27,13 +27,15 @@ class KeyIndex {
 
  private:
   void allocate(size_t slots);
+  void free_used();
   void rebuild(size_t slots, uint32_t first_group);
 
   KeyIndexState& state_;
   size_t stride_;
-  size_t used_ = 0;
+  std::vector<uint64_t*> used_;  // Entries, in the order that they were taken.
   uint32_t first_group_ = 0;
   std::vector<uint64_t> entries_;
+  std::vector<uint64_t> moving_;
 };
 
 }  // namespace chunkwise::codegen

@@ -87,6 +87,7 @@ void NativeSink::prepare_sweep() {
 bool NativeSink::pin(std::span<const Cell> keys) {
   bool can_index = true;
   for (const Cell key : keys) {
+    if (key.tag == Tag::kInt) continue;
     if (is(key, kAtoms)) {
       pins_.push_back(key);
     } else if (is(key, kSequences)) {

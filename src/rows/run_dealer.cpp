@@ -1,0 +1,207 @@
+#include "rows/run_dealer.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <numeric>
+#include <queue>
+
+#include "base/error.h"
+#include "base/leading_hash.h"
+#include "base/probe.h"
+#include "base/size_cap.h"
+#include "base/vector_clones.h"
+#include "rows/deal.h"
+#include "rows/route.h"
+
+namespace chunkwise::rows {
+namespace {
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+constexpr SizeCap kLeastRows{1024};
+// A batch costs its nodes as much as a hundred of its rows, so smaller buckets are joined.
+constexpr SizeCap kRowsWorthHalving{1024};
+constexpr uint64_t kMostBuckets = 256;
+constexpr uint64_t kLeastBuckets = 4;
+// The room for the buckets' blocks stays in the cache, and is not far more than a portion's own.
+constexpr uint64_t kMostColumnsOfAllBuckets = 2048;
+constexpr uint64_t kLeastRowsPerBucket = 8;
+constexpr uint64_t kRowsPerLastBucket = 256;
+constexpr uint64_t kBatchBytes = 1 << 20;
+constexpr uint64_t kMostHeldBytes = 6 << 20;
+constexpr size_t kSampledPerBucket = 8;
+// Rows are nearly in order unless a sample falls at least this often.
+constexpr size_t kSampledPerFall = 16;
+
+// The first bytes of a key, after those that all of a sample share.
+using Head = unsigned __int128;
+constexpr int kWordBits = 64;
+
+Head head_of(int64_t word) {
+  return Head{static_cast<uint64_t>(word) ^ kSignBit} << kWordBits;
+}
+
+Head head_of(std::string_view text) {
+  Head head = 0;
+  for (size_t i = 0; i < sizeof head; ++i) {
+    head = head << 8 | (i < text.size() ? static_cast<uint8_t>(text[i]) : 0);
+  }
+  return head;
+}
+
+struct Heads {
+  std::optional<std::string_view> stem;  // For texts.
+  std::vector<Head> heads;
+
+  // The least key with that head.
+  Key key_of(const Column& column, Head head) const {
+    Key key;
+    if (!stem) {
+      append_key_field(key.bytes, {}, static_cast<int64_t>(uint64_t(head >> kWordBits) ^ kSignBit));
+      return key;
+    }
+    Bytes text(*stem);
+    for (; head != 0; head <<= 8) {
+      text += static_cast<char>(head >> (8 * sizeof head - 8));
+    }
+    append_key_field(key.bytes, column, std::string_view(text));
+    return key;
+  }
+};
+
+Heads sample_heads(const Column& column, const ColumnView& leading, size_t rows, size_t count) {
+  Heads sample;
+  std::vector<std::string_view> texts;
+  for (size_t i = 0; i < count; ++i) {
+    const Field field = leading.field(column.type, i * rows / count);
+    if (const auto* const word = std::get_if<int64_t>(&field)) {
+      sample.heads.push_back(head_of(column.is_hashed ? leading_hash(*word) : *word));
+    } else if (const auto text = std::get<std::string_view>(field); column.is_hashed) {
+      sample.heads.push_back(head_of(leading_hash(text)));
+    } else {
+      const std::string_view stem = sample.stem.value_or(texts.emplace_back(text));
+      sample.stem = {stem.begin(), std::ranges::mismatch(stem, text).in1};
+    }
+  }
+  for (const std::string_view text : texts) {
+    sample.heads.push_back(head_of(text.substr(sample.stem->size())));
+  }
+  return sample;
+}
+
+// Up to `count` - 1 cuts, with their depths. The largest stretch is always parted at its first bit
+// that varies, so samples of the same keys give mostly the same cuts.
+std::map<Head, int> part_by_bits(std::span<const Head> sorted, size_t count) {
+  std::map<Head, int> cuts;
+  using Stretch = std::span<const Head>;
+  const auto is_smaller = [](Stretch a, Stretch b) { return a.size() < b.size(); };
+  std::priority_queue<Stretch, std::vector<Stretch>, decltype(is_smaller)> open;
+  for (open.push(sorted); !open.empty() && cuts.size() + 1 < count;) {
+    const Stretch heads = open.top();
+    open.pop();
+    const Head varies = heads.front() ^ heads.back();
+    if (varies == 0 || heads.size() < std::min<size_t>(kSampledPerBucket, sorted.size())) continue;
+    const auto high = static_cast<uint64_t>(varies >> kWordBits);
+    const int depth =
+        high != 0 ? std::countl_zero(high) : kWordBits + std::countl_zero(uint64_t(varies));
+    const Head cut = heads.back() & ~Head{0} << (2 * kWordBits - 1 - depth);
+    cuts[cut] = depth;
+    const auto middle = std::ranges::lower_bound(heads, cut);
+    open.emplace(heads.begin(), middle);
+    open.emplace(middle, heads.end());
+  }
+  return cuts;
+}
+
+CW_VECTOR_CLONES void take_high_bits(const int64_t* hashes, size_t count, int bits,
+                                     uint32_t* __restrict buckets) {
+  for (size_t i = 0; i < count; ++i) {
+    buckets[i] = (static_cast<uint64_t>(hashes[i]) ^ kSignBit) >> (kWordBits - bits);
+  }
+}
+
+}  // namespace
+
+bool RunDealer::add(RecordBatch& rows, bool are_last, std::vector<PackedRows>& batches) {
+  if (schema_.key.empty() || (!hands_ && rows.size < kLeastRows) ||
+      !can_be_hashed(schema_.columns[schema_.key[0]].type) || !Hands::can_take(schema_, rows)) {
+    return false;
+  }
+  if (!hands_ || !deal(rows)) {
+    finish(batches);
+    if (!choose_buckets(rows, are_last)) return false;
+    hands_.emplace(schema_, rows, cuts_.size() + 1);
+    CW_CHECK(deal(rows));
+  }
+  CW_PROBE("rows were dealt by their writer");
+  if (hands_->held_bytes() > kMostHeldBytes) finish(batches);
+  return true;
+}
+
+bool RunDealer::choose_buckets(const RecordBatch& rows, bool are_last) {
+  const uint64_t wanted =
+      std::min(rows.size / (are_last ? kRowsPerLastBucket : kLeastRowsPerBucket),
+               kMostColumnsOfAllBuckets / rows.columns.size());
+  const uint64_t count = std::bit_floor(std::clamp(wanted, kLeastBuckets, kMostBuckets));
+  const Column& column = schema_.columns[schema_.key[0]];
+  const size_t sampled = column.is_hashed ? kMostBuckets : count * kSampledPerBucket;
+  Heads sample = sample_heads(column, rows.columns[schema_.key[0]].view(), rows.size,
+                              std::min(rows.size, sampled));
+  std::vector<Head>& heads = sample.heads;
+  const size_t falls = std::transform_reduce(heads.begin() + 1, heads.end(), heads.begin(),
+                                             size_t{0}, std::plus(), std::less());
+  // Such runs mostly stay where they are.
+  if (falls * kSampledPerFall < heads.size()) return false;
+  cuts_.clear();
+  depths_.clear();
+  if (column.is_hashed) {
+    for (uint64_t part = 1; part < count; ++part) {
+      cuts_.push_back(hash_cut(part, count));
+      depths_.push_back(-std::countr_zero(part));
+    }
+    return true;
+  }
+  std::ranges::sort(heads);
+  for (const auto& [head, depth] : part_by_bits(heads, count)) {
+    cuts_.push_back(sample.key_of(column, head));
+    depths_.push_back(depth);
+  }
+  return !cuts_.empty();
+}
+
+bool RunDealer::deal(RecordBatch& rows) {
+  packed::renew(buckets_, rows.size);
+  if (schema_.is_hashed()) {
+    const ColumnData& leading = rows.columns[schema_.key[0]];
+    packed::renew(hashes_, rows.size);
+    find_leading_hashes(leading.type, leading.view(), hashes_);
+    take_high_bits(hashes_.data(), rows.size, std::bit_width(cuts_.size()), buckets_.data());
+  } else {
+    route(schema_, rows.view(schema_), cuts_, buckets_);
+  }
+  return hands_->add(rows, buckets_);
+}
+
+void RunDealer::finish(std::vector<PackedRows>& batches) {
+  if (hands_) take(0, cuts_.size(), batches);
+  hands_.reset();
+}
+
+void RunDealer::take(size_t first, size_t last, std::vector<PackedRows>& batches) {
+  const uint64_t rows = hands_->rows_in(first, last + 1);
+  const uint64_t most_rows = kBatchBytes / hands_->most_row_bytes();
+  if (rows == 0) return;
+  if (first < last && rows >= std::min<uint64_t>(kRowsWorthHalving, most_rows)) {
+    const size_t cut = std::min_element(&depths_[first], depths_.data() + last) - depths_.data();
+    take(first, cut, batches);
+    return take(cut + 1, last, batches);
+  }
+  const size_t known = batches.size();
+  hands_->take(first, last + 1, most_rows, batches);
+  for (PackedRows& batch : std::span(batches).subspan(known)) {
+    if (first > 0) batch.within.begin = cuts_[first - 1];
+    if (last < cuts_.size()) batch.within.end = cuts_[last];
+  }
+}
+
+}  // namespace chunkwise::rows
