@@ -31,10 +31,6 @@ uint64_t Picker::take_trial(const Nest& nest) {
   return is_due ? Holding::threshold / kTrialsInThreshold : 0;
 }
 
-bool Picker::pays(const StreamContext& context) {
-  return context.table.rough_size() > Holding::threshold;
-}
-
 Picks* Picker::pick(const Nest& nest, const KeySet& keys,
                     const std::function<PassReceipt&()>& receipt) {
   if (passes_left_ == 0 || current_run().banned.contains(kPicks)) return nullptr;

@@ -15,9 +15,6 @@ class Picker {
  public:
   explicit Picker(const StreamContext& context) : context_(context) {}
 
-  // Whether the table is large enough to be worth a program.
-  static bool pays(const StreamContext& context);
-
   // How many records to read in order first, since the loop might need no more. Zero after once.
   uint64_t take_trial(const Nest& nest);
 

@@ -4,7 +4,7 @@
 
 #include "base/loop_place.h"
 #include "base/probe.h"
-#include "driver/loop_runner.h"
+#include "collections/loop_runner.h"
 #include "driver/picker.h"
 #include "driver/reached_record.h"
 #include "frontend/hooks/positions.h"
@@ -85,7 +85,7 @@ class TableStream : public KeyedStream {
   void move_horizon() {
     constexpr uint64_t kHorizonsInThreshold = 2;
     if (horizon_ && !keys_.contains(*horizon_)) horizon_.reset();
-    if (horizon_ || stops_ < 2 || !Picker::pays(context_)) return;
+    if (horizon_ || stops_ < 2 || !context_.is_large()) return;
     const Schema& schema = context_.table.schema();
     const Page page = context_.table.read_page(
         {keys_, schema.key, Holding::threshold / kHorizonsInThreshold + 1});
@@ -107,7 +107,7 @@ class TableStream : public KeyedStream {
 
   void read_in_order(const Asker& asker, std::string reason) {
     Picks* picks = nullptr;
-    if (Picker::pays(context_)) {
+    if (context_.is_large()) {
       const Nest nest = asker.nest(context_.source);
       trial_ = picker_.take_trial(nest);
       if (trial_ == 0)

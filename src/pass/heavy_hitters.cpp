@@ -5,9 +5,9 @@
 
 #include "base/codec.h"
 #include "base/optimisation.h"
-#include "driver/table_stream.h"
 #include "pass/addends.h"
 #include "pass/stage.h"
+#include "pass/stream_context.h"
 #include "plan/route/heavy_sums.h"
 #include "runtime/group_index.h"
 #include "runtime/key_sample.h"

@@ -7,9 +7,12 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "cpython/decimal_context.h"
+#include "frontend/remote/stand_in.h"
 #include "pass/pilot.h"
 #include "pass/replay.h"
 #include "pass/shared_keys.h"
+#include "pass/stream_context.h"
+#include "plan/choice.h"
 #include "plan/route/local_keys.h"
 #include "program/compare.h"
 
@@ -18,9 +21,6 @@ namespace {
 
 // In a smaller table, for each entry of Holding::threshold, a round's fixed costs decide.
 constexpr uint64_t kLeastRecordsPerEntry = 64;
-// The check moves a row for each key, and reads the table once more.
-constexpr uint64_t kLeastUsesPerKey = 3;
-constexpr uint64_t kScannedPerRegrouped = 16;
 
 // Every piece is sent their entries, and the records of their leading keys are run again.
 uint64_t most_shared_keys(uint64_t records) {
@@ -48,7 +48,7 @@ bool seems_local(const Schema& schema, const ColumnBatch& sample, ColumnIndex co
     }
     ++uses;
   }
-  return uses >= kLeastUsesPerKey * owners.size();
+  return uses > owners.size();
 }
 
 class KeyCheck {
@@ -69,9 +69,21 @@ class KeyCheck {
     if (pairs.size() == 0) return false;
     Collector keys({.fold = Fold::kFirst, .keys = 1}, 0, {}, plans_.finder.program.classes);
     keys.absorb({.ticks = pairs.ticks, .keys = {pairs.keys[0]}}, 0);
-    const uint64_t uses = flight->calls[LocalKeys::kUses].operands[0].at(0).number();
-    return keys.least_size() == pairs.size() && uses >= kLeastUsesPerKey * pairs.size() &&
-           uses * kScannedPerRegrouped >= flight->records;
+    if (keys.least_size() != pairs.size()) return false;
+    const Estimate loop = Estimate::of_table(job_.rough_size());
+    const double scale = double(loop.records) / double(flight->records);
+    const double uses = scale * double(flight->calls[LocalKeys::kUses].operands[0].at(0).number());
+    const Option checked{"kept in place once a pass has checked its keys",
+                         cost_of_checking_keys(loop, uses, scale * double(pairs.size()))};
+    const Option moved{"regrouped", cost_of_regrouping_uses(loop, uses)};
+    const bool pays = checked.price < moved.price;
+    const StreamContext* const stream = context_.holding.stream;
+    if (stream != nullptr && stream->explanation != nullptr) {
+      note_collection({context_.receipt.filename, context_.receipt.line,
+                       plans_.in_place.program.variables[*plans_.variables.begin()].name,
+                       pays ? compare(checked, moved) : compare(moved, checked)});
+    }
+    return pays;
   }
 
   // What the checker finds; none if that is much. A job that plans a loop again, or repeats it,

@@ -31,7 +31,11 @@ struct PassContext {
   std::optional<Carrying> carrying;
   // Calls that are to follow all the rows of the first stage (heavy_hitters.h).
   std::map<SinkIndex, CallTable> totals;
-  std::list<Log> joint_logs;  // That its stages refer to.
+  std::list<Log> joint_logs;              // That its stages refer to.
+  std::map<VariableIndex, Value> copies;  // The encodings of held variables, once one is needed.
+  // For its PassResult, as is what the stages put in Holding::variables.
+  std::map<VariableIndex, py::object> open_items;
+  std::vector<PassResult::Group> groups;
 };
 
 // A log as a scratch table.

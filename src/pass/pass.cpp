@@ -20,12 +20,16 @@ void make_ranges(py::handle dict) {
   }
 }
 
+struct Ending {
+  std::optional<Key> stop;
+};
+
 class Pass {
  public:
   Pass(const Plan& plan, TableLink& table, std::vector<py::object>& variables, PassContext& context)
       : plan_(plan), table_(table), variables_(variables), context_(context) {}
 
-  PassOutcome run(const Strategy& strategy, KeySet keys) {
+  Ending run(const Strategy& strategy, KeySet keys) {
     for (const Prefetch& prefetch : plan_.prefetches) {
       fetch(prefetch, keys);
     }
@@ -38,7 +42,7 @@ class Pass {
                           !strategy.traces && !strategy.stop;
     const std::optional<InPlace> in_place =
         may_stay ? plan_in_place(plan_, keys, variables_, context_) : std::nullopt;
-    std::optional<PassOutcome> outcome;
+    std::optional<Ending> outcome;
     if (in_place)
       attempt([&] { outcome = run(in_place->plan, strategy, keys, in_place->may_stop); });
     if (!outcome && context_.may_regroup && !strategy.traces && !strategy.stop)
@@ -60,7 +64,7 @@ class Pass {
     }
   }
 
-  PassOutcome run_or_fall_back(const Strategy& strategy, const KeySet& keys) {
+  Ending run_or_fall_back(const Strategy& strategy, const KeySet& keys) {
     try {
       return run(plan_, strategy, keys);
     } catch (const Misfit&) {
@@ -70,7 +74,7 @@ class Pass {
 
   // Its large logs may turn out to have heavy hitters, or folds that do not pay. None if the plan
   // for that has failed.
-  std::optional<PassOutcome> run_or_plan_again(const Strategy& strategy, const KeySet& keys) {
+  std::optional<Ending> run_or_plan_again(const Strategy& strategy, const KeySet& keys) {
     Holding& holding = context_.holding;
     if (holding.known == nullptr || holding.stream == nullptr) return std::nullopt;
     std::optional<HeavyHitters> heavy;
@@ -88,7 +92,7 @@ class Pass {
     } catch (const PassFailed&) {
       if (!heavy && !other) throw;
     }
-    std::optional<PassOutcome> outcome;
+    std::optional<Ending> outcome;
     try {
       // The state has folds, so carrying it is no remedy.
       const Scoped replanning(context_.may_replan, context_.may_replan && !other);
@@ -115,12 +119,11 @@ class Pass {
     }
   }
 
-  PassOutcome run(const Plan& plan, const Strategy& strategy, const KeySet& keys,
-                  bool may_stop = true) {
+  Ending run(const Plan& plan, const Strategy& strategy, const KeySet& keys, bool may_stop = true) {
     PassStage stage(plan, table_, nullptr, variables_, context_);
     stage.prepare(keys);
     const Link& link = stage.link();
-    const PassOutcome outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
+    const Ending outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
     if (outcome.stop && context_.holding.must_finish)
       throw PassFailed{PassFailed::Remedy::kWithdrawn};
     if (outcome.stop && !may_stop) throw CannotRegroup{"it stops, and has shared keys"};
@@ -225,10 +228,11 @@ void try_cheaper_remedy(PassFailed& failure, const PassContext& context) {
 
 }  // namespace
 
-PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& keys,
-                     TableLink& table, Definitions& definitions, std::vector<py::object>& variables,
-                     Holding& holding, PassReceipt& receipt) {
-  if (!plan.fill.empty()) throw PassFailed{.remedy = PassFailed::Remedy::kFill, .fill = plan.fill};
+Tried<PassResult> run_pass(const Plan& plan, const Strategy& strategy, const KeySet& keys,
+                           TableLink& table, Definitions& definitions,
+                           std::vector<py::object> variables, Holding holding,
+                           PassReceipt& receipt) {
+  if (!plan.fill.empty()) return PassFailed{.remedy = PassFailed::Remedy::kFill, .fill = plan.fill};
   ScratchSpace* const scratch =
       holding.job != nullptr && strategy.regroups ? holding.job->scratch() : nullptr;
   PassContext context{strategy.lasting.caution, definitions, holding, receipt, scratch != nullptr};
@@ -236,7 +240,7 @@ PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& k
   context.carrying = strategy.carrying;
   const Plan& best = scratch != nullptr && plan.with_uploads ? *plan.with_uploads : plan;
   Pass pass(best, table, variables, context);
-  PassOutcome outcome;
+  Ending outcome;
   std::optional<PassFailed> failure;
   // Said beforehand, since a driver that is found too large in a pass ends on the spot.
   const bool earns_pages = context.may_regroup && !(best.logs.empty() && best.prefetches.empty());
@@ -252,9 +256,15 @@ PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& k
   for (const Prefetch& prefetch : best.prefetches) {
     holding.variables.erase(prefetch.variable);
   }
-  if (!failure) return outcome;
-  try_cheaper_remedy(*failure, context);
-  throw std::move(*failure);
+  if (failure) {
+    try_cheaper_remedy(*failure, context);
+    return std::move(*failure);
+  }
+  PassResult result{outcome.stop, std::move(variables), {}, std::move(context.groups)};
+  for (auto& [variable, rows] : holding.variables) {
+    result.held.try_emplace(variable, std::move(rows), context.open_items[variable]);
+  }
+  return result;
 }
 
 }  // namespace chunkwise

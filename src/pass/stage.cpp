@@ -44,12 +44,13 @@ ScratchLink::Ptr join_sides(const Plan& plan, TableLink& table, const Holding& h
   return joined;
 }
 
-Plan with_copies(Plan plan, Holding& holding) {
+Plan with_copies(Plan plan, PassContext& context) {
   for (const auto& [variable, copy] : plan.copies) {
     if (plan.program.variables[variable].role == Role::kDriver) continue;
-    Value& value = holding.copies[copy.original];
+    Value& value = context.copies[copy.original];
     if (!value.bound()) {
-      value = Value::of_text(Kind::kBytes, read_copy(holding.variables.at(copy.original), copy));
+      value = Value::of_text(Kind::kBytes,
+                             read_copy(context.holding.variables.at(copy.original), copy));
     }
     plan.values[variable] = value;
   }
@@ -82,7 +83,7 @@ void prepare_replay(const Plan& plan, std::span<CallTable> calls) {
 
 PassStage::PassStage(Plan plan, TableLink& table, const GatheredLog* source,
                      std::vector<py::object> variables, PassContext& context)
-    : plan_(with_copies(context.traces ? trace(plan) : std::move(plan), context.holding)),
+    : plan_(with_copies(context.traces ? trace(plan) : std::move(plan), context)),
       context_(context),
       joined_(join_sides(plan_, table, context.holding)),
       table_(joined_ ? *joined_ : table),
@@ -357,7 +358,7 @@ void PassStage::hand_over(const Made& made) {
   auto& held = context_.holding.variables;
   if (made.is_in_family) {
     hand_over_group(variable, made.group, py::set(), made.collection);
-    context_.holding.groups.back().is_in_family = true;
+    context_.groups.back().is_in_family = true;
     return;
   }
   if (made.group.bound()) {
@@ -401,7 +402,7 @@ void PassStage::hand_over_group(VariableIndex variable, const Value& group, cons
   dict[keys[keys.size() - 1]] = value;
   if (!held) return;
   CW_PROBE("a value in a dict was held");
-  context_.holding.groups.push_back({variable, keys, std::move(held)});
+  context_.groups.push_back({variable, keys, std::move(held)});
 }
 
 void PassStage::commit_next(Next& next) {
@@ -459,7 +460,7 @@ void PassStage::restore_carry() {
     if (py::len(list) == length) continue;
     CW_CHECK(is_first_ && py::len(list) == length + 1);
     if (!holding.takes_open_items) throw PassFailed{PassFailed::Remedy::kWithdrawn};
-    holding.open_items[variable] = list.attr("pop")();
+    context_.open_items[variable] = list.attr("pop")();
   }
 }
 

@@ -1,5 +1,7 @@
 #include "plan/choice.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -11,6 +13,7 @@ constexpr double kScannedRecord = 3;
 constexpr double kSearchedRow = 20;
 constexpr double kWrittenRow = 80;
 constexpr double kRegroupedRow = 250;
+constexpr double kCheckedUse = 60;  // Of a key, to find it and then to keep its state in place.
 constexpr double kReadRow = 10;
 constexpr double kSentKey = 300;    // To one node.
 constexpr double kVisit = 200'000;  // Of one node, in a round or an exchange.
@@ -52,6 +55,11 @@ double cost_of_reading(const Estimate& recipe) {
 
 }  // namespace
 
+Estimate Estimate::of_table(uint64_t records) {
+  constexpr uint64_t kUsualRecordsPerNode = 1'250'000;
+  return {records, 1 + records / kUsualRecordsPerNode};
+}
+
 double cost_of_scan(const Estimate& recipe) {
   return double(recipe.records) * (kScannedRecord + recipe.steps_per_record * kNanosecondsPerStep) +
          double(recipe.nodes) * kVisit;
@@ -83,16 +91,34 @@ uint64_t most_keys_to_send(const Estimate& recipe) {
   return static_cast<uint64_t>(std::min(kMostKeys, cost_of_building(recipe) / 4 / one));
 }
 
-Way choose_for_lookup(const Estimate& recipe, double cost, double spent) {
-  return spent + cost < cost_of_building(recipe) ? Way::kRunDemand : Way::kBuild;
+Choice choose_for_lookup(const Estimate& recipe, double cost, double spent) {
+  const double building = cost_of_building(recipe);
+  return {spent + cost < building ? Way::kRunDemand : Way::kBuild, spent + cost, building};
 }
 
-Way choose_for_sweep(const Estimate& recipe, int later_uses, double spent) {
-  if (later_uses == 0) return Way::kRunDemand;
-  if (!recipe.rows) return Way::kBuildIfSmall;
+Choice choose_for_sweep(const Estimate& recipe, int later_uses, double spent) {
   const double readers = 1 + later_uses;
+  const double sweeps = std::max(later_uses > 0 ? spent : 0, readers * cost_of_sweep(recipe));
   const double built = cost_of_building(recipe) + readers * cost_of_reading(recipe);
-  return std::max(spent, readers * cost_of_sweep(recipe)) < built ? Way::kRunDemand : Way::kBuild;
+  if (later_uses > 0 && !recipe.rows) return {Way::kBuildIfSmall};
+  return {sweeps < built ? Way::kRunDemand : Way::kBuild, sweeps, built};
+}
+
+double cost_of_regrouping_uses(const Estimate& loop, double uses) {
+  return uses * kRegroupedRow + double(loop.nodes) * kVisitsToRegroup * kVisit;
+}
+
+double cost_of_checking_keys(const Estimate& loop, double uses, double keys) {
+  return cost_of_scan(loop) + uses * kCheckedUse + cost_of_regrouping_uses(loop, keys);
+}
+
+std::string compare(const Option& taken, const Option& rejected) {
+  const auto time = [](double nanoseconds) {
+    return nanoseconds >= 1e9 ? fmt::format("{:.1f} s", nanoseconds / 1e9)
+                              : fmt::format("{:.0f} ms", std::ceil(nanoseconds / 1e6));
+  };
+  return fmt::format("is {}, at an estimated {} of all processors; {}, it would take {}",
+                     taken.what, time(taken.price), rejected.what, time(rejected.price));
 }
 
 bool is_worth_another_scan(const Estimate& list) {

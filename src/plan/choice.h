@@ -1,5 +1,4 @@
-// Whether to run a recipe for one demand, or to build its collections. Pure. A wrong choice costs
-// only time.
+// The cost model, and the choices that are made by it. Pure. A wrong choice costs only time.
 //
 // Costs are nanoseconds of the whole cluster's processors. Demands are served until they have cost
 // what building would, so a job pays at most about twice the best.
@@ -7,11 +6,15 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 namespace chunkwise {
 
 // What is known of a recipe's work.
 struct Estimate {
+  // Until a round has shown how many nodes there are.
+  static Estimate of_table(uint64_t records);
+
   uint64_t records = 0;  // That its loop reads.
   uint64_t nodes = 1;    // That have them.
   // That building writes, from what the first pieces saw. None until it has proved too large for
@@ -24,6 +27,20 @@ struct Estimate {
 inline constexpr double kNanosecondsPerStep = 0.25;
 
 enum class Way : uint8_t { kRunDemand, kBuild, kBuildIfSmall };
+
+struct Choice {
+  Way way = Way::kBuild;
+  double demand = 0;  // The prices of the first two ways.
+  double building = 0;
+};
+
+struct Option {
+  std::string_view what;  // Follows "is", as in "built".
+  double price = 0;
+};
+
+// For `explain`, to follow a collection's name.
+std::string compare(const Option& taken, const Option& rejected);
 
 double cost_of_scan(const Estimate& recipe);
 double cost_of_building(const Estimate& recipe);
@@ -39,8 +56,14 @@ uint64_t items_worth_building(const Estimate& recipe);
 uint64_t most_keys_to_send(const Estimate& recipe);
 
 // `cost` is that of the lookup, and `spent` that of the recipe's demands so far.
-Way choose_for_lookup(const Estimate& recipe, double cost, double spent);
-Way choose_for_sweep(const Estimate& recipe, int later_uses, double spent);
+Choice choose_for_lookup(const Estimate& recipe, double cost, double spent);
+Choice choose_for_sweep(const Estimate& recipe, int later_uses, double spent);
+
+// Of state that is used at keys which seem local (pass/key_check.h), `uses` times in all. One way
+// regroups a row for each use. The other checks the `keys` in a pass of its own, and then none
+// move.
+double cost_of_regrouping_uses(const Estimate& loop, double uses);
+double cost_of_checking_keys(const Estimate& loop, double uses, double keys);
 
 // Whether a list is worth leaving out of a pass that must run all the same.
 bool is_worth_another_scan(const Estimate& list);

@@ -14,7 +14,7 @@ Estimate on(uint64_t nodes, uint64_t sparseness, bool is_regrouped = false) {
 
 int sweeps_before_building(const Estimate& recipe) {
   int sweeps = 0;
-  while (choose_for_sweep(recipe, 1, sweeps * cost_of_sweep(recipe)) == Way::kRunDemand) {
+  while (choose_for_sweep(recipe, 1, sweeps * cost_of_sweep(recipe)).way == Way::kRunDemand) {
     ++sweeps;
   }
   return sweeps;
@@ -22,18 +22,19 @@ int sweeps_before_building(const Estimate& recipe) {
 
 int lookups_before_building(const Estimate& recipe, const auto& cost_of_trip) {
   int trips = 0;
-  for (double spent = 0; choose_for_lookup(recipe, cost_of_trip(trips), spent) != Way::kBuild;) {
+  for (double spent = 0;
+       choose_for_lookup(recipe, cost_of_trip(trips), spent).way != Way::kBuild;) {
     spent += cost_of_trip(trips++);
   }
   return trips;
 }
 
 TEST(Choice, TheLastReaderAlwaysSweeps) {
-  EXPECT_EQ(choose_for_sweep(on(64, 1000), 0, 1e18), Way::kRunDemand);
+  EXPECT_EQ(choose_for_sweep(on(64, 1000), 0, 1e18).way, Way::kRunDemand);
 }
 
 TEST(Choice, WhatMayBeSmallIsTriedInTheDriverFirst) {
-  EXPECT_EQ(choose_for_sweep({kRecordsPerNode}, 1, 0), Way::kBuildIfSmall);
+  EXPECT_EQ(choose_for_sweep({kRecordsPerNode}, 1, 0).way, Way::kBuildIfSmall);
 }
 
 TEST(Choice, AListThatFewRecordsPassIsBuiltAndOneThatMostPassIsNot) {
@@ -45,8 +46,8 @@ TEST(Choice, AListThatFewRecordsPassIsBuiltAndOneThatMostPassIsNot) {
 }
 
 TEST(Choice, ManyReadersHaveItBuiltAtTheFirst) {
-  EXPECT_EQ(choose_for_sweep(on(64, 10), 1, 0), Way::kRunDemand);
-  EXPECT_EQ(choose_for_sweep(on(64, 10), 6, 0), Way::kBuild);
+  EXPECT_EQ(choose_for_sweep(on(64, 10), 1, 0).way, Way::kRunDemand);
+  EXPECT_EQ(choose_for_sweep(on(64, 10), 6, 0).way, Way::kBuild);
 }
 
 TEST(Choice, ALoopThatIsDearToRunIsBuiltSooner) {

@@ -52,11 +52,8 @@ class LazySort final : public Remote, public std::enable_shared_from_this<LazySo
     const auto sort = std::make_shared<LazySort>(std::move(unsorted), name);
     if (sort->unsorted_.are_numbers) sort->numbers_ = StandIn::of(sort->items())->remote()->ranks;
     if (may_raise && !(sort->numbers_ && sort->numbers_->summary().is_ranked)) {
-      const auto debt = std::make_shared<std::shared_ptr<LazySort>>(sort);
-      sort->debt_ = debt;
-      current_run().owed_checks.emplace_back([debt] {
-        if (const std::shared_ptr<LazySort> unread = std::move(*debt)) unread->take_end(1, false);
-      });
+      sort->assumption_ =
+          current_run().assumptions.add(kLazySorts, [sort] { sort->take_end(1, false); });
     }
     return StandIn::make(py::list(), sort, name);
   }
@@ -229,9 +226,7 @@ class LazySort final : public Remote, public std::enable_shared_from_this<LazySo
   }
 
   // It is now known that the sort would not have raised.
-  void note_checked() {
-    if (const auto debt = debt_.lock()) debt->reset();
-  }
+  void note_checked() { current_run().assumptions.remove(assumption_); }
 
   const Unsorted unsorted_;
   const std::string name_;
@@ -239,7 +234,7 @@ class LazySort final : public Remote, public std::enable_shared_from_this<LazySo
   std::optional<uint64_t> size_;
   std::array<py::list, 2> ends_;  // Its first items, and its last.
   int passes_ = 0;
-  std::weak_ptr<std::shared_ptr<LazySort>> debt_;
+  AssumptionLedger::Entry assumption_;
 };
 
 // A loop that may be left early is run by the driver on the first items. Any other, or the rest of

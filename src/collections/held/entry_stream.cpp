@@ -4,7 +4,7 @@
 #include "base/probe.h"
 #include "collections/demands/set_algebra.h"
 #include "collections/held/held_loop.h"
-#include "driver/loop_runner.h"
+#include "collections/loop_runner.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/later_uses.h"
 

@@ -2,8 +2,8 @@
 // only the entries that it must run itself. For the driver's thread only.
 #pragma once
 
-#include "driver/table_stream.h"
 #include "frontend/remote/stand_in.h"
+#include "pass/stream_context.h"
 
 namespace chunkwise {
 

@@ -7,7 +7,6 @@
 #include "base/size_cap.h"
 #include "collections/held/row_pass.h"
 #include "cpython/objects.h"
-#include "frontend/remote/stand_in.h"
 #include "pass/outlets.h"
 #include "program/value_head.h"
 
@@ -185,13 +184,6 @@ void fill(const HeldCollection& held, py::handle container) {
                                 : PyObject_SetItem(raw, key.ptr(), value.ptr());
     if (failed != 0) throw py::error_already_set();
   }
-}
-
-void Holding::complete(VariableIndex variable, StandIn& stand_in) const {
-  const auto item = open_items.find(variable);
-  if (item == open_items.end()) return;
-  CW_PROBE("driver.held_with_open_item");
-  stand_in.append(item->second);
 }
 
 }  // namespace chunkwise

@@ -74,28 +74,9 @@ struct Holding {
 
   // The link to the job's own table. Without one, or without its scratch space, nothing is held.
   TableLink* job = nullptr;
-  // Before the pass, the variables that have VariableFacts::held. Afterwards, also those that the
-  // pass has left held; their objects in the driver have not been changed.
-  std::map<VariableIndex, HeldCollection::Ptr> variables;
-
-  // Afterwards: for a list among those, a last item that its rows lack, as it was still changing
-  // when the pass ended. Without `takes_open_items`, a pass that would leave one is withdrawn.
-  std::map<VariableIndex, py::object> open_items;
+  std::map<VariableIndex, HeldCollection::Ptr> variables;  // Those with a VariableFacts::held.
+  // Without this, a pass that would leave a held list's last item in the driver is withdrawn.
   bool takes_open_items = false;
-  // For the stand-in that has just been given the variable's rows.
-  void complete(VariableIndex variable, StandIn& stand_in) const;
-
-  std::map<VariableIndex, Value> copies;  // Their encodings, once a stage has needed them.
-
-  // Afterwards: the values that were left held in dicts with a VariableFacts::held_depth. The
-  // keys lead to an empty container.
-  struct Group {
-    VariableIndex variable = 0;
-    py::tuple keys;
-    HeldCollection::Ptr held;
-    bool is_in_family = false;  // Then `held` has the rows of all, which come in turn (census.h).
-  };
-  std::vector<Group> groups;
 
   Knowledge* known = nullptr;  // Set if `job` is.
   // Asked before the first stage writes rows. If it says no, the pass is withdrawn.

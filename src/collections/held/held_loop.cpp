@@ -6,7 +6,6 @@
 #include "base/probe.h"
 #include "collections/held/arrange.h"
 #include "collections/held/census.h"
-#include "driver/result/results.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/uses/liveness.h"
 #include "plan/route/sides.h"
@@ -276,51 +275,56 @@ Holding HeldLoop::holding() const {
   return holding;
 }
 
-void HeldLoop::commit(const Holding& holding, bool stopped) {
-  if (stopped && source_ != nullptr && (source_->write_back || origins_.back().changed)) {
+void HeldLoop::commit(const PassResult& result) {
+  if (result.stop && source_ != nullptr && (source_->write_back || origins_.back().changed)) {
     give_up_holding(StandIn::of(source_->owner)->name(), "a loop that changes it was left early");
   }
-  const Holding before = this->holding();
+  const Holding before = holding();
   std::map<VariableIndex, Kinship> kin;
   for (Origin& origin : origins_) {
-    commit_elements(origin, holding, kin);
+    commit_elements(origin, result, kin);
   }
-  for (const auto& [index, held] : holding.variables) {
+  for (const auto& [index, left] : result.held) {
     const auto old = before.variables.find(index);
-    if (index == loop_.new_entries || (old != before.variables.end() && old->second == held)) {
+    if (index == loop_.new_entries ||
+        (old != before.variables.end() && old->second == left.whole())) {
       continue;
     }
     if (index == queue_) {
       const std::string& name = StandIn::of(source_->owner)->name();
-      source_->own->held_appends = HeldRemote::make(context_, held, name, kin[index]);
+      CW_CHECK(left.whole());  // The loop only appends to it.
+      source_->own->held_appends = HeldRemote::make(context_, left.whole(), name, kin[index]);
       continue;
     }
-    const std::string& name = old != before.variables.end()
-                                  ? StandIn::of(loop_.stand_ins.at(index))->name()
-                                  : loop_.spots.at(index).name();
-    const HeldRemote::Ptr remote = HeldRemote::make(context_, held, name, kin[index]);
-    note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
-    CW_PROBE("driver.held");
-    if (old != before.variables.end()) {
-      StandIn& changed = *StandIn::of(loop_.stand_ins.at(index));
-      remote->succeed(static_cast<const HeldRemote&>(*changed.remote()), name);
-      changed.replace(remote);
-    } else {
-      holding.complete(index, *StandIn::of(loop_.spots.at(index).install(remote)));
-    }
+    left.commit([&](const HeldCollection::Ptr& held) -> StandIn& {
+      return install(index, held, old != before.variables.end(), kin[index]);
+    });
   }
-  commit_groups(holding, kin);
-  if (loop_.new_entries) write_back(holding, kin[*loop_.new_entries]);
+  commit_groups(result, kin);
+  if (loop_.new_entries) write_back(result, kin[*loop_.new_entries]);
 }
 
-void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kinship>& kin) {
+StandIn& HeldLoop::install(VariableIndex variable, const HeldCollection::Ptr& held, bool was_held,
+                           const Kinship& kin) {
+  StandIn* const changed = was_held ? StandIn::of(loop_.stand_ins.at(variable)) : nullptr;
+  const std::string name = was_held ? changed->name() : loop_.spots.at(variable).name();
+  const HeldRemote::Ptr remote = HeldRemote::make(context_, held, name, kin);
+  note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
+  CW_PROBE("driver.held");
+  if (!was_held) return *StandIn::of(loop_.spots.at(variable).install(remote));
+  remote->succeed(static_cast<const HeldRemote&>(*changed->remote()), name);
+  changed->replace(remote);
+  return *changed;
+}
+
+void HeldLoop::commit_groups(const PassResult& result, std::map<VariableIndex, Kinship>& kin) {
   std::set<VariableIndex> dicts;
   std::shared_ptr<SetFamily> family;
   size_t place = 0;  // In that.
-  for (const auto& [variable, keys, held, is_in_family] : holding.groups) {
+  for (const auto& [variable, keys, held, is_in_family] : result.groups) {
     if (is_in_family && (!family || ++place == family->sets())) {
       family = family_of(context_, held,
-                         std::ranges::count(holding.groups, held, &Holding::Group::held));
+                         std::ranges::count(result.groups, held, &PassResult::Group::held));
       place = 0;
     }
     std::string name = loop_.spots.at(variable).name();
@@ -353,7 +357,7 @@ void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kin
 }
 
 // Passes an origin's kinship on to the variables that have its elements now.
-void HeldLoop::commit_elements(Origin& origin, const Holding& holding,
+void HeldLoop::commit_elements(Origin& origin, const PassResult& result,
                                std::map<VariableIndex, Kinship>& kin) {
   Kinship family = origin.remote->kin();
   if (family.empty()) return;
@@ -366,7 +370,7 @@ void HeldLoop::commit_elements(Origin& origin, const Holding& holding,
   const Kinship::Outlet outlet = Kinship::new_outlet();
   for (const VariableIndex receiver : origin.receivers) {
     kin[receiver].add(family);
-    if (!holding.variables.contains(receiver)) lend_new_objects(family, receiver, outlet);
+    if (!result.held.contains(receiver)) lend_new_objects(family, receiver, outlet);
   }
 }
 
@@ -378,14 +382,16 @@ void HeldLoop::lend_new_objects(Kinship& kin, VariableIndex receiver, Kinship::O
   }
 }
 
-void HeldLoop::write_back(const Holding& holding, const Kinship& kin) {
+void HeldLoop::write_back(const PassResult& result, const Kinship& kin) {
   CW_PROBE("driver.held_written_back");
   StandIn& owner = *StandIn::of(source_->owner);
   const VariableIndex index = *loop_.new_entries;
   const py::handle original = owner.original();
-  if (const auto held = holding.variables.find(index); held != holding.variables.end()) {
-    owner.replace(HeldRemote::make(context_, retyped(*held->second, original), owner.name(), kin));
-    holding.complete(index, owner);
+  if (const auto left = result.held.find(index); left != result.held.end()) {
+    left->second.commit([&](const HeldCollection::Ptr& held) -> StandIn& {
+      owner.replace(HeldRemote::make(context_, retyped(*held, original), owner.name(), kin));
+      return owner;
+    });
   } else {
     owner.replace(nullptr);
     const py::object entries = loop_.places[index].get();

@@ -51,7 +51,7 @@ class HeldLoop {
   // For each attempt at the pass.
   Holding holding() const;
   // Puts stand-ins in the variables that the pass has left held.
-  void commit(const Holding& holding, bool stopped);
+  void commit(const PassResult& result);
 
  private:
   // A held collection whose elements the loop sees.
@@ -70,11 +70,13 @@ class HeldLoop {
   void trace_elements();
   bool settle(const Origin& origin);
   bool is_wanted_afterwards() const;
-  void commit_elements(Origin& origin, const Holding& holding,
+  StandIn& install(VariableIndex variable, const HeldCollection::Ptr& held, bool was_held,
+                   const Kinship& kin);
+  void commit_elements(Origin& origin, const PassResult& result,
                        std::map<VariableIndex, Kinship>& kin);
   void lend_new_objects(Kinship& kin, VariableIndex receiver, Kinship::Outlet outlet);
-  void commit_groups(const Holding& holding, std::map<VariableIndex, Kinship>& kin);
-  void write_back(const Holding& holding, const Kinship& kin);
+  void commit_groups(const PassResult& result, std::map<VariableIndex, Kinship>& kin);
+  void write_back(const PassResult& result, const Kinship& kin);
 
   const StreamContext& context_;
   const Nest& nest_;

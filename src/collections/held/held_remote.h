@@ -3,8 +3,8 @@
 
 #include "collections/held/entry_reader.h"
 #include "collections/held/kinship.h"
-#include "driver/table_stream.h"
 #include "frontend/remote/held_entries.h"
+#include "pass/stream_context.h"
 
 namespace chunkwise {
 

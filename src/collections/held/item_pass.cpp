@@ -4,7 +4,7 @@
 #include "collections/held/arrange.h"
 #include "collections/held/held_loop.h"
 #include "collections/held/solo.h"
-#include "driver/loop_runner.h"
+#include "collections/loop_runner.h"
 #include "frontend/remote/stand_in.h"
 
 namespace chunkwise {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "collections/demands/spread.h"
-#include "driver/table_stream.h"
+#include "pass/stream_context.h"
 
 namespace chunkwise {
 

@@ -3,8 +3,8 @@
 // For the driver's thread only.
 #pragma once
 
-#include "driver/table_stream.h"
 #include "frontend/lower/lower.h"
+#include "pass/stream_context.h"
 
 namespace chunkwise {
 

@@ -258,38 +258,40 @@ std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, con
     state[list] = py::list();
   }
 
-  std::optional<PassOutcome> outcome;
+  Tried<PassResult> tried;
   Strategy strategy;
-  for (int tries = 1; !outcome; ++tries) {
-    try {
-      std::vector<py::object> changed = state;
-      outcome = run_pass(plan, strategy, keys, table, definitions(), changed, holding, receipt);
-      state = std::move(changed);
-    } catch (const PassFailed& failure) {
-      strategy.learn(failure);
-      if (failure.spoiled || strategy.is_sequential() || !strategy.regroups ||
-          failure.remedy == PassFailed::Remedy::kFill || tries == kMostTries) {
-        throw CannotSplit();
-      }
+  for (int tries = 1;; ++tries) {
+    tried = run_pass(plan, strategy, keys, table, definitions(), state, holding, receipt);
+    const auto* const failure = std::get_if<PassFailed>(&tried);
+    if (failure == nullptr) break;
+    strategy.learn(*failure);
+    if (failure->spoiled || strategy.is_sequential() || !strategy.regroups ||
+        failure->remedy == PassFailed::Remedy::kFill || tries == kMostTries) {
+      throw CannotSplit();
     }
   }
+  auto& result = std::get<PassResult>(tried);
+  state = std::move(result.variables);
   own_->receipts.push_back(receipt);
   is_parallel_ &= receipt.mode == "parallel";
   is_native_ &= receipt.engine == "native";
-  if (outcome->stop && !loop.source) return outcome->stop;
+  if (result.stop && !loop.source) return result.stop;
 
   for (VariableIndex list = excerpts_.first_list(); list < excerpts_.variable_count(); ++list) {
-    if (holding.open_items.contains(list)) throw CannotSplit();
-    auto held = holding.variables.extract(list);
-    take_calls(list, held ? held.mapped() : nullptr, state[list]);
+    const auto left = result.held.extract(list);
+    if (left && !left.mapped().whole()) throw CannotSplit();
+    take_calls(list, left ? left.mapped().whole() : nullptr, state[list]);
   }
-  std::erase_if(holding.variables, [&](const auto& entry) { return entry.first >= size; });
-  for (const auto& [index, held] : holding.variables) {
-    state[index] = stand_in_for(held, loop.program.variables[index].name);
-    holding.complete(index, *StandIn::of(state[index]));
+  for (const auto& [index, left] : result.held) {
+    if (index >= size) continue;
+    left.commit([&](const HeldCollection::Ptr& held) -> StandIn& {
+      holding.variables[index] = held;
+      state[index] = stand_in_for(held, loop.program.variables[index].name);
+      return *StandIn::of(state[index]);
+    });
   }
   state.resize(size);
-  return outcome->stop;
+  return result.stop;
 }
 
 py::object Workspace::stand_in_for(const HeldCollection::Ptr& held, const std::string& name) const {

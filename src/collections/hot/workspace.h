@@ -4,8 +4,8 @@
 
 #include "collections/held/held_remote.h"
 #include "collections/hot/hot_key.h"
-#include "driver/table_stream.h"
 #include "frontend/scoped.h"
+#include "pass/stream_context.h"
 #include "runtime/collector.h"
 #include "transform/groups/excerpts.h"
 

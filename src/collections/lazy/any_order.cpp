@@ -2,7 +2,7 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
-#include "driver/loop_runner.h"
+#include "collections/loop_runner.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
@@ -96,8 +96,8 @@ bool is_worth_a_restart(HeldRemote& set, const LiveLoop& loop, const Commuting& 
 
 }  // namespace
 
-AnyOrder::AnyOrder(const StreamContext& context, LiveLoop& loop, const HeldSource& source)
-    : context_(context), loop_(loop) {
+bool AnyOrder::prepare(const HeldSource& source) {
+  LiveLoop& loop = loop_;
   const auto found =
       loop.sets_entries || loop.writes.log ? std::nullopt : find_commuting(loop.lowered);
   const bool is_set = PySet_Check(StandIn::of(source.owner)->original().ptr());
@@ -106,12 +106,12 @@ AnyOrder::AnyOrder(const StreamContext& context, LiveLoop& loop, const HeldSourc
   if (!found || may_see_order_of(source.owner, loop, *found) ||
       !(may_start_again || (found->unordered | found->shortlists).empty()) ||
       !CW_OPTIMISE("commuting_loops")) {
-    throw NeedsOrder();
+    return false;
   }
   commuting_ = *found;
   for (const VariableIndex variable : commuting_.unordered) {
     VariableFacts& facts = loop.lowered.facts[variable];
-    if (!loop.spots.contains(variable) || !facts.used_after) throw NeedsOrder();
+    if (!loop.spots.contains(variable) || !facts.used_after) return false;
     facts.is_large = true;
     facts.held_depth = 0;
     facts.leaders = {};
@@ -124,6 +124,7 @@ AnyOrder::AnyOrder(const StreamContext& context, LiveLoop& loop, const HeldSourc
     loop.places[limit] = Place::fixed(more);
     loop.lowered.facts[limit].value = to_value(more, loop.definitions);
   }
+  return true;
 }
 
 void AnyOrder::commit() const {

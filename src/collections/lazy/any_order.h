@@ -9,13 +9,13 @@
 
 namespace chunkwise {
 
-// The loop must go through its source in order. Its variables have not been changed.
-struct NeedsOrder {};
-
 class AnyOrder {
  public:
-  // Prepares the loop for its plan. Throws NeedsOrder. All must outlive this.
-  AnyOrder(const StreamContext& context, LiveLoop& loop, const HeldSource& source);
+  // Both must outlive this.
+  AnyOrder(const StreamContext& context, LiveLoop& loop) : context_(context), loop_(loop) {}
+
+  // Prepares the loop for its plan. False if it must go through its source in order.
+  bool prepare(const HeldSource& source);
 
   // After a pass that did not stop.
   void commit() const;

@@ -8,7 +8,7 @@
 #include "collections/demands/ranks.h"
 #include "collections/demands/summaries.h"
 #include "collections/held/held_remote.h"
-#include "driver/plan_cache.h"
+#include "collections/plan_cache.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/scoped.h"
 #include "frontend/text_of.h"
@@ -106,12 +106,12 @@ class GroupLists : public std::enable_shared_from_this<GroupLists> {
  private:
   const std::vector<LazyResult>& results() const { return recipe_->results().lazy; }
 
-  std::optional<Recipe::Outcome> run(const SummaryRequest& request) {
+  std::optional<PassResult> run(const SummaryRequest& request) {
     const Scoped asking(current_run().summary_request, &request);
     return recipe_->run(form_, KeySet::all(), [](auto /*logs*/) { return false; });
   }
 
-  std::vector<Selection::Parts> parts_in(const Recipe::Outcome& outcome,
+  std::vector<Selection::Parts> parts_in(const PassResult& outcome,
                                          const SummaryRequest& request) const {
     std::vector<Selection::Parts> lists;
     for (const LazyResult& result : results()) {
@@ -129,9 +129,9 @@ class GroupLists : public std::enable_shared_from_this<GroupLists> {
     auto outcome = recipe_->run(recipe_->loop(), KeySet::all(), [](std::span<const LargeLog> logs) {
       return std::ranges::all_of(logs, [](auto& large) { return large.route->groups != nullptr; });
     });
-    if (!outcome || !outcome->holding.variables.empty()) give_up_model(kGroupLists);
+    if (!outcome || !outcome->held.empty()) give_up_model(kGroupLists);
     std::map<PyObject*, HeldCollection::Ptr> held;
-    for (const auto& [variable, keys, collection, is_in_family] : outcome->holding.groups) {
+    for (const auto& [variable, keys, collection, is_in_family] : outcome->groups) {
       if (is_in_family) give_up_model(kGroupLists);
       py::object value = outcome->variables[variable];
       for (const py::handle key : keys) {
@@ -151,7 +151,7 @@ class GroupLists : public std::enable_shared_from_this<GroupLists> {
 
   const Recipe::Ptr recipe_;
   LoweredLoop form_;  // The recipe's, with summaries in place of items.
-  std::optional<Recipe::Outcome> first_;
+  std::optional<PassResult> first_;
   std::shared_ptr<Selection> selection_;
   std::vector<std::shared_ptr<Remote>> built_;
 };
@@ -194,7 +194,7 @@ class GroupList final : public Remote {
 
 void GroupLists::put_stand_ins(py::handle dict, const std::string& name, size_t& next) {
   const Selection::Scan scan = [self = shared_from_this()](const SummaryRequest& request) {
-    const std::optional<Recipe::Outcome> outcome = self->run(request);
+    const std::optional<PassResult> outcome = self->run(request);
     return outcome ? self->parts_in(*outcome, request) : std::vector<Selection::Parts>();
   };
   for (const auto [key, value] : py::reinterpret_borrow<py::dict>(dict)) {

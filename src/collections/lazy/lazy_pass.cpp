@@ -7,7 +7,7 @@
 #include "collections/held/kinship.h"
 #include "collections/lazy/group_lists.h"
 #include "collections/lazy/sweep.h"
-#include "driver/plan_cache.h"
+#include "collections/plan_cache.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/later_uses.h"
 #include "frontend/uses/liveness.h"
@@ -20,9 +20,6 @@ namespace chunkwise {
 namespace {
 
 using analysis::IndexSet;
-
-// Until a round has shown how many nodes there are.
-constexpr uint64_t kUsualRecordsPerNode = 1'250'000;
 
 double steps_in(const Block& block) {
   constexpr double kStepsOfCall = 40;
@@ -53,8 +50,7 @@ double steps_per_record(const Program& program, const Costs& first) {
 
 Estimate estimate_for(const PlannedLoop& planned) {
   const StreamContext& context = planned.context;
-  Estimate estimate{.records = context.table.rough_size()};
-  estimate.nodes += estimate.records / kUsualRecordsPerNode;
+  Estimate estimate = Estimate::of_table(context.table.rough_size());
   for (const PassReceipt& receipt : context.receipts) {
     estimate.nodes = std::max<uint64_t>(estimate.nodes, receipt.statistics.nodes.size());
   }
@@ -85,23 +81,21 @@ class LazyPass {
  public:
   explicit LazyPass(const PlannedLoop& planned) : planned_(planned) {}
 
-  PassOutcome run() {
+  Tried<PassOutcome> run() {
     if (!may_be_lazy()) return planned_.run(planned_.plan, planned_.holding);
     choose_at_once();
     if (!choice_) choose_ranked_list();
     while (true) {
-      try {
-        return run_as_chosen();
-      } catch (const PassFailed& failure) {
-        if (std::exchange(has_chosen_more_, false)) continue;
-        if (!choice_ || failure.spoiled) throw;
-        return planned_.run(planned_.plan, planned_.holding);
-      }
+      Tried<PassOutcome> tried = run_as_chosen();
+      const auto* const failure = std::get_if<PassFailed>(&tried);
+      if (failure == nullptr) return tried;
+      if (std::exchange(has_chosen_more_, false)) continue;
+      return !choice_ || failure->spoiled ? tried : planned_.run(planned_.plan, planned_.holding);
     }
   }
 
  private:
-  struct Choice {
+  struct Chosen {
     LoopResults results;
     Estimate estimate;
     bool is_one_stage = false;
@@ -193,7 +187,7 @@ class LazyPass {
     const auto is_among = [&](auto& large) { return variables.contains(large.log->variables[0]); };
     auto results = std::ranges::any_of(logs, is_among) ? results_of(variables) : std::nullopt;
     if (!results) return false;
-    Choice choice{.results = std::move(*results),
+    Chosen choice{.results = std::move(*results),
                   .estimate = estimate_for(planned_),
                   .has_group_lists = true};
     if (choice.results.has_others && (loop_.lowered.fusion || !plan_rest(choice))) return false;
@@ -244,7 +238,7 @@ class LazyPass {
       if (all && !all->has_others) results = std::move(all);
     }
     const bool is_one_stage = !choice_ && std::ranges::all_of(logs, completes_entries);
-    Choice choice{std::move(*results), choice_ ? choice_->estimate : estimate_for(planned_),
+    Chosen choice{std::move(*results), choice_ ? choice_->estimate : estimate_for(planned_),
                   is_one_stage};
     learn_size(choice.estimate, logs);
     if (loop_.lowered.fusion && (choice.results.has_others || !is_one_list(choice))) return false;
@@ -253,12 +247,12 @@ class LazyPass {
     return true;
   }
 
-  static bool is_one_list(const Choice& choice) {
+  static bool is_one_list(const Chosen& choice) {
     return choice.results.lazy.size() == 1 && choice.results.lazy[0].is_list();
   }
 
   // The loop must run all the same, so a recipe costs a scan more if it is built after all.
-  bool plan_rest(Choice& choice) const {
+  bool plan_rest(Chosen& choice) const {
     const IndexSet lazy = choice.results.variables();
     const auto is_looked_up = [&](VariableIndex each) { return seems_only_looked_up(each); };
     const bool gains = is_one_list(choice) ? is_worth_another_scan(choice.estimate)
@@ -280,16 +274,19 @@ class LazyPass {
     return true;
   }
 
-  PassOutcome run_as_chosen() {
+  Tried<PassOutcome> run_as_chosen() {
     Holding holding = planned_.holding;
     holding.review = [&](auto logs) { return !(has_chosen_more_ = choose_for(logs)); };
     if (!choice_) return planned_.run(planned_.plan, std::move(holding));
     const auto lists = choice_->has_group_lists ? summarise_groups(make_recipe()) : nullptr;
     if (choice_->has_group_lists && !lists) return choice_.reset(), run_as_chosen();
     holding.must_finish = true;
-    if (const auto rest = choice_->rest) planned_.run(*rest, std::move(holding));
+    if (const auto rest = choice_->rest) {
+      Tried<PassOutcome> tried = planned_.run(*rest, std::move(holding));
+      if (std::holds_alternative<PassFailed>(tried)) return tried;
+    }
     lists ? install_groups(*lists, loop_) : install();
-    return {};
+    return PassOutcome();
   }
 
   Recipe::Ptr make_recipe() const {
@@ -320,8 +317,7 @@ class LazyPass {
       CW_PROBE("driver.recipe_beside_pass");
       return recipe->note_checked();
     }
-    if (!recipe->is_checked())
-      current_run().owed_checks.emplace_back([recipe] { recipe->check(); });
+    Recipe::assume_no_error(recipe);
     if (planned_.sweep != nullptr) planned_.sweep->note_skipped();
     PassReceipt& receipt = planned_.context.receipts[planned_.receipt];
     if (receipt.mode.empty())
@@ -330,14 +326,14 @@ class LazyPass {
 
   const PlannedLoop& planned_;
   LiveLoop& loop_ = planned_.loop;
-  std::optional<Choice> choice_;
+  std::optional<Chosen> choice_;
   bool has_chosen_more_ = false;
   bool has_tried_groups_ = false;
 };
 
 }  // namespace
 
-PassOutcome run_lazily(const PlannedLoop& planned) {
+Tried<PassOutcome> run_lazily(const PlannedLoop& planned) {
   return LazyPass(planned).run();
 }
 

@@ -4,12 +4,17 @@
 
 #include <functional>
 
-#include "driver/table_stream.h"
 #include "frontend/lower/lower.h"
+#include "pass/stream_context.h"
 
 namespace chunkwise {
 
 class Sweep;
+
+// Of a loop whose pass has been committed.
+struct PassOutcome {
+  std::optional<Key> stop;  // As in a PassResult.
+};
 
 struct PlannedLoop {
   const StreamContext& context;
@@ -21,10 +26,9 @@ struct PlannedLoop {
   Sweep* sweep = nullptr;  // If the loop is one.
   Holding holding;         // For each try.
   // Runs that plan or another on the loop's variables.
-  std::function<PassOutcome(const Plan&, Holding)> run;
+  std::function<Tried<PassOutcome>(const Plan&, Holding)> run;
 };
 
-// Throws PassFailed.
-PassOutcome run_lazily(const PlannedLoop& planned);
+Tried<PassOutcome> run_lazily(const PlannedLoop& planned);
 
 }  // namespace chunkwise

@@ -141,7 +141,9 @@ int LazyRemote::count_later_uses(const Nest& reader) const {
 bool LazyRemote::should_sweep(int later_uses) {
   if (recipe_->is_built() || !recipe_->can_sweep()) return false;
   if (has_chosen_sweep_) return true;
-  const Way way = choose_for_sweep(recipe_->estimate(), later_uses, recipe_->spent());
+  const Choice choice = choose_for_sweep(recipe_->estimate(), later_uses, recipe_->spent());
+  if (recipe_->estimate().rows) recipe_->explain(result(), "computed for each reader", choice);
+  const Way way = choice.way;
   if (way != Way::kBuildIfSmall) return way == Way::kRunDemand && CW_OPTIMISE("lazy_sweeps");
   recipe_->build_if_small();
   return should_sweep(later_uses);

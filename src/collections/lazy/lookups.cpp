@@ -49,8 +49,8 @@ py::object Lookups::entries_at(std::span<const py::object> keys, const LazyResul
   const auto same = [](const py::object& a, const py::object& b) { return a.equal(b); };
   if (!std::ranges::equal(keys, last_keys_, same) || !last_[result.variable]) {
     if (!CW_OPTIMISE("lazy_lookups")) return {};
-    auto outcome = recipe_->results().is_separable ? seek(keys) : scan(keys);
-    if (!outcome || !outcome->holding.variables.empty() || !outcome->holding.groups.empty()) {
+    auto outcome = recipe_->results().is_separable ? seek(keys, result) : scan(keys, result);
+    if (!outcome || !outcome->held.empty() || !outcome->groups.empty()) {
       return {};
     }
     last_ = std::move(outcome->variables);
@@ -78,15 +78,20 @@ void Lookups::weigh(py::handle entries) {
   }
 }
 
-std::optional<Recipe::Outcome> Lookups::seek(std::span<const py::object> keys) {
+bool Lookups::is_cheaper_than_building(double cost, const LazyResult& result) const {
+  const Choice choice = choose_for_lookup(recipe_->estimate(), cost, recipe_->spent());
+  if (choice.way == Way::kBuild || !noted_.contains(result.variable))
+    recipe_->explain(result, "computed for each lookup", choice);
+  return choice.way != Way::kBuild;
+}
+
+std::optional<PassResult> Lookups::seek(std::span<const py::object> keys,
+                                        const LazyResult& result) {
   const Estimate& estimate = recipe_->estimate();
   const std::optional<KeySet> records = records_of(recipe_->context().table.schema(), keys);
   const double cost = cost_of_seeking(estimate, keys.size(), keys.size() * weight_of_entry());
   const bool is_free = ++trips_ <= kFreeTrips && keys.size() <= kKeysInFreeTrip;
-  if (!records ||
-      (!is_free && choose_for_lookup(estimate, cost, recipe_->spent()) == Way::kBuild)) {
-    return std::nullopt;
-  }
+  if (!records || (!is_free && !is_cheaper_than_building(cost, result))) return std::nullopt;
   recipe_->check();
   if (recipe_->is_built()) return std::nullopt;
   CW_PROBE("driver.recipe_sought");
@@ -94,12 +99,13 @@ std::optional<Recipe::Outcome> Lookups::seek(std::span<const py::object> keys) {
   return recipe_->run_in_driver(*records);
 }
 
-std::optional<Recipe::Outcome> Lookups::scan(std::span<const py::object> keys) {
+std::optional<PassResult> Lookups::scan(std::span<const py::object> keys,
+                                        const LazyResult& result) {
   const Estimate& estimate = recipe_->estimate();
   if (!estimate.rows) recipe_->build_if_small();
   const double cost = cost_of_search(estimate, trips_++);
   if (recipe_->is_built() || keys.size() > most_keys_to_send(estimate) ||
-      choose_for_lookup(estimate, cost, recipe_->spent()) == Way::kBuild) {
+      !is_cheaper_than_building(cost, result)) {
     return std::nullopt;
   }
   CW_PROBE("driver.recipe_scanned");

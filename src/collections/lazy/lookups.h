@@ -19,8 +19,9 @@ class Lookups {
 
  private:
   void weigh(py::handle entries);
-  std::optional<Recipe::Outcome> seek(std::span<const py::object> keys);
-  std::optional<Recipe::Outcome> scan(std::span<const py::object> keys);
+  std::optional<PassResult> seek(std::span<const py::object> keys, const LazyResult& result);
+  std::optional<PassResult> scan(std::span<const py::object> keys, const LazyResult& result);
+  bool is_cheaper_than_building(double cost, const LazyResult& result) const;
 
   const Recipe::Ptr recipe_;
   std::optional<std::optional<LoweredLoop>> at_keys_;  // Once it has been asked for.

@@ -4,8 +4,8 @@
 
 #include "base/probe.h"
 #include "collections/held/held_remote.h"
-#include "driver/loop_runner.h"
-#include "driver/plan_cache.h"
+#include "collections/loop_runner.h"
+#include "collections/plan_cache.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/stand_in.h"
@@ -66,8 +66,8 @@ std::vector<py::object> Recipe::fresh_variables(const LoweredLoop& form) {
   return variables;
 }
 
-std::optional<Recipe::Outcome> Recipe::run(const LoweredLoop& form, const KeySet& keys,
-                                           Holding::Review review) {
+std::optional<PassResult> Recipe::run(const LoweredLoop& form, const KeySet& keys,
+                                      Holding::Review review) {
   return run_with(form, keys,
                   {.job = &context_.table,
                    .known = &context_.known,
@@ -75,8 +75,8 @@ std::optional<Recipe::Outcome> Recipe::run(const LoweredLoop& form, const KeySet
                    .stream = &context_});
 }
 
-std::optional<Recipe::Outcome> Recipe::run_with(const LoweredLoop& form, const KeySet& keys,
-                                                Holding holding) {
+std::optional<PassResult> Recipe::run_with(const LoweredLoop& form, const KeySet& keys,
+                                           Holding holding) {
   holding.must_finish = true;
   const Scoped looking(splitter_is_looking, true);
   require_fresh();
@@ -86,26 +86,32 @@ std::optional<Recipe::Outcome> Recipe::run_with(const LoweredLoop& form, const K
   const Clock::time_point start = Clock::now();
   PassReceipt updated = receipt();
   const MemoryUse use(what_it_keeps(plan->program, updated.line));
-  std::optional<Outcome> outcome;
-  for (Strategy strategy; !outcome && !strategy.is_sequential();) {
-    outcome = {fresh_variables(form), holding};
-    try {
-      run_pass(*plan, strategy, parts_.keys.intersect(keys), context_.table, definitions_,
-               outcome->variables, outcome->holding, updated);
-    } catch (const PassFailed& failure) {
-      outcome.reset();
-      if (!may_try_again(failure)) break;
-      strategy.learn(failure);
+  std::optional<PassResult> outcome;
+  for (Strategy strategy; !strategy.is_sequential();) {
+    Tried<PassResult> tried = run_pass(*plan, strategy, parts_.keys.intersect(keys), context_.table,
+                                       definitions_, fresh_variables(form), holding, updated);
+    if (auto* const result = std::get_if<PassResult>(&tried)) {
+      outcome = std::move(*result);
+      break;
     }
+    if (!may_try_again(std::get<PassFailed>(tried))) break;
+    strategy.learn(std::get<PassFailed>(tried));
   }
   updated.seconds += std::chrono::duration<double>(Clock::now() - start).count();
   context_.receipts[parts_.receipt] = std::move(updated);
   return outcome;
 }
 
+void Recipe::assume_no_error(const Ptr& recipe) {
+  if (recipe->is_checked_) return;
+  recipe->assumption_ =
+      current_run().assumptions.add(ban_of(recipe->loop()), [recipe] { recipe->check(); });
+}
+
 void Recipe::note_checked() {
   is_checked_ = true;
   if (parts_.source) parts_.source->note_checked();
+  current_run().assumptions.remove(assumption_);
 }
 
 void Recipe::check() {
@@ -122,7 +128,7 @@ void Recipe::build() {
   const auto has_no_groups = [](std::span<const LargeLog> logs) {
     return std::ranges::none_of(logs, [](auto& large) { return large.route->groups != nullptr; });
   };
-  std::optional<Outcome> outcome = run(loop(), KeySet::all(), has_no_groups);
+  std::optional<PassResult> outcome = run(loop(), KeySet::all(), has_no_groups);
   if (!outcome) give_up();
   keep(std::move(*outcome));
 }
@@ -132,16 +138,16 @@ void Recipe::build_if_small() {
     learn_size(parts_.estimate, logs);
     return false;
   };
-  if (std::optional<Outcome> outcome = run(loop(), KeySet::all(), withdraw)) {
+  if (std::optional<PassResult> outcome = run(loop(), KeySet::all(), withdraw)) {
     keep(std::move(*outcome));
   } else if (!estimate().rows) {
     give_up();
   }
 }
 
-void Recipe::keep(Outcome outcome) {
+void Recipe::keep(PassResult outcome) {
   CW_PROBE("driver.recipe_built");
-  if (!outcome.holding.groups.empty()) give_up();
+  if (!outcome.groups.empty()) give_up();
   for (size_t index = 0; index < names_.size(); ++index) {
     built_.push_back(entries_in(outcome, index));
   }
@@ -150,21 +156,26 @@ void Recipe::keep(Outcome outcome) {
 }
 
 std::shared_ptr<Remote> Recipe::build_part(const KeySet& keys) {
-  std::optional<Outcome> outcome = run(loop(), keys);
+  std::optional<PassResult> outcome = run(loop(), keys);
   if (!outcome) give_up();
   return entries_in(*outcome, 0);
 }
 
-std::shared_ptr<Remote> Recipe::entries_in(Outcome& outcome, size_t index) const {
+std::shared_ptr<Remote> Recipe::entries_in(PassResult& outcome, size_t index) const {
   const VariableIndex variable = results().lazy[index].variable;
-  const auto held = outcome.holding.variables.find(variable);
-  if (held == outcome.holding.variables.end()) {
-    return entries_of(outcome.variables[variable]);
-  }
+  const auto left = outcome.held.find(variable);
+  if (left == outcome.held.end()) return entries_of(outcome.variables[variable]);
   CW_PROBE("driver.held");
-  note(results().lazy[index],
-       fmt::format("stays in the cluster, with {} entries", held->second->size()));
-  return HeldRemote::make(context_, held->second, names_[index]);
+  const HeldCollection::Ptr held = left->second.whole();
+  note(results().lazy[index], fmt::format("stays in the cluster, with {} entries", held->size()));
+  return HeldRemote::make(context_, held, names_[index]);
+}
+
+void Recipe::explain(const LazyResult& result, std::string_view demand,
+                     const Choice& choice) const {
+  if (context_.explanation == nullptr || choice.way == Way::kBuildIfSmall) return;
+  const Option own{demand, choice.demand}, building{"built", choice.building};
+  note(result, choice.way == Way::kBuild ? compare(building, own) : compare(own, building));
 }
 
 void Recipe::note(const LazyResult& result, std::string text) const {

@@ -6,8 +6,9 @@
 
 #include <memory>
 
-#include "driver/table_stream.h"
+#include "frontend/assumptions.h"
 #include "frontend/lower/inputs.h"
+#include "pass/stream_context.h"
 #include "plan/choice.h"
 #include "transform/lazy/results.h"
 
@@ -27,12 +28,6 @@ class Recipe {
     Ptr source;          // The recipe that was fused into it.
   };
 
-  // What a run leaves: the objects in its variables, which are new, and the held collections.
-  struct Outcome {
-    std::vector<py::object> variables;
-    Holding holding;
-  };
-
   // The name under which a loop's recipes are banned, like a model.
   static std::string ban_of(const LoweredLoop& loop);
 
@@ -48,18 +43,20 @@ class Recipe {
   Definitions& definitions() { return definitions_; }
   const PassReceipt& receipt() const { return context_.receipts[parts_.receipt]; }
 
-  // Runs `form`, which is its loop or was made from it, on those of its records that are in `keys`.
-  // None if that is not parallel, if it stops, or if `review` withdraws it.
-  std::optional<Outcome> run(const LoweredLoop& form, const KeySet& keys = KeySet::all(),
-                             Holding::Review review = {});
+  // Runs `form`, which is its loop or was made from it, with new objects, on those of its records
+  // that are in `keys`. None if that is not parallel, if it stops, or if `review` withdraws it.
+  std::optional<PassResult> run(const LoweredLoop& form, const KeySet& keys = KeySet::all(),
+                                Holding::Review review = {});
 
   // Likewise for its own loop, but nothing is left in the cluster.
-  std::optional<Outcome> run_in_driver(const KeySet& keys) { return run_with(loop(), keys, {}); }
+  std::optional<PassResult> run_in_driver(const KeySet& keys) { return run_with(loop(), keys, {}); }
   // For the receipt, at the loop's line.
   void note(const LazyResult& result, std::string text) const;
+  // Likewise, but only for `explain`. `demand` says what is done in place of building it.
+  void explain(const LazyResult& result, std::string_view demand, const Choice& choice) const;
 
-  // Whether it is known that the loop would not have raised.
-  bool is_checked() const { return is_checked_; }
+  // Enters in the ledger that the loop would not have raised, unless that is known.
+  static void assume_no_error(const Ptr& recipe);
   void note_checked();
   // Finds that out, and starts the job again if it would.
   void check();
@@ -85,9 +82,9 @@ class Recipe {
   [[noreturn]] void give_up() const;
 
  private:
-  std::optional<Outcome> run_with(const LoweredLoop& form, const KeySet& keys, Holding holding);
-  void keep(Outcome outcome);
-  std::shared_ptr<Remote> entries_in(Outcome& outcome, size_t index) const;
+  std::optional<PassResult> run_with(const LoweredLoop& form, const KeySet& keys, Holding holding);
+  void keep(PassResult outcome);
+  std::shared_ptr<Remote> entries_in(PassResult& outcome, size_t index) const;
   std::vector<py::object> fresh_variables(const LoweredLoop& form);
 
   const StreamContext& context_;
@@ -99,6 +96,7 @@ class Recipe {
   std::vector<py::object> constants_;
   std::vector<std::shared_ptr<Remote>> built_;
   double spent_ = 0;
+  AssumptionLedger::Entry assumption_;
   bool is_checked_ = false;
   bool is_built_ = false;
   bool is_used_up_ = false;

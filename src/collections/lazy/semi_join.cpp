@@ -5,7 +5,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "collections/lazy/lazy_remote.h"
-#include "driver/plan_cache.h"
+#include "collections/plan_cache.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "transform/lazy/restrict.h"
@@ -64,21 +64,19 @@ py::object find_keys(const StreamContext& context, LiveLoop& loop, const KeySet&
     variables.push_back(to_python(facts.value, loop.definitions));
   }
   const Scoped limit(Holding::threshold, search.most_keys);
-  Holding holding{.job = &context.table,
-                  .known = &context.known,
-                  .review = [](auto /*logs*/) { return false; },
-                  .must_finish = true};
+  const Holding holding{.job = &context.table,
+                        .known = &context.known,
+                        .review = [](auto /*logs*/) { return false; },
+                        .must_finish = true};
   PassReceipt updated = context.receipts[receipt];
-  try {
-    run_pass(*plan, {}, keys, context.table, loop.definitions, variables, holding, updated);
-  } catch (const PassFailed&) {
-    variables.clear();
-  }
+  const Tried<PassResult> tried = run_pass(*plan, {}, keys, context.table, loop.definitions,
+                                           std::move(variables), holding, updated);
+  const auto* result = std::get_if<PassResult>(&tried);
   const uint64_t read = updated.records - context.receipts[receipt].records;
-  if (search.is_for_driver && read / kRecordsPerKey > search.most_keys) variables.clear();
+  if (search.is_for_driver && read / kRecordsPerKey > search.most_keys) result = nullptr;
   context.receipts[receipt].rounds = updated.rounds;
   context.receipts[receipt].statistics = std::move(updated.statistics);
-  return variables.empty() ? py::object() : variables[finder->facts.size() - 1];
+  return result == nullptr ? py::object() : result->variables[finder->facts.size() - 1];
 }
 
 // Null if it has been built instead.

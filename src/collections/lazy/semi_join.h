@@ -1,8 +1,8 @@
 // Lazy collections that a pass looks into. For the driver's thread only.
 #pragma once
 
-#include "driver/table_stream.h"
 #include "frontend/lower/lower.h"
+#include "pass/stream_context.h"
 
 namespace chunkwise {
 

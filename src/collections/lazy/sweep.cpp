@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "driver/loop_runner.h"
+#include "collections/loop_runner.h"
 #include "frontend/remote/stand_in.h"
 #include "transform/lazy/fusion.h"
 
@@ -55,15 +55,14 @@ class SweepStream final : public RecordStream, Sweep {
       }
     }
     runner_.take_asker(asker);
-    try {
-      const auto result = runner_.run(asker, keys_);
-      finish_pass(std::get<PassOutcome>(result).stop);
-      return true;
-    } catch (const NotSwept&) {
+    const auto result = runner_.run(asker, keys_);
+    if (std::holds_alternative<LoopRunner::Unsuited>(result)) {
       CW_PROBE("driver.recipe_not_swept");
       shared_.clear();
       return false;
     }
+    finish_pass(std::get<PassOutcome>(result).stop);
+    return true;
   }
 
   void finish_pass(const std::optional<Key>& stop) {
@@ -121,7 +120,7 @@ class SweepStream final : public RecordStream, Sweep {
 
   void note_skipped() override { was_skipped_ = true; }
 
-  void fuse_into(LiveLoop& reader) override {
+  bool fuse_into(LiveLoop& reader) override {
     recipe()->require_fresh();
     shared_.clear();
     const std::vector<uint32_t> classes = reader.lowered.source->classes;
@@ -129,18 +128,17 @@ class SweepStream final : public RecordStream, Sweep {
     for (const auto& [variable, object] : std::map(reader.stand_ins)) {
       const LazyRemote::Ptr own = LazyRemote::of(object);
       if (!own || own->recipe() != recipe()) continue;
-      if (StandIn::of(object) == nullptr || !own->stands_for(*StandIn::of(object)))
-        throw NotSwept();
+      if (StandIn::of(object) == nullptr || !own->stands_for(*StandIn::of(object))) return false;
       shared_.push_back(object);
       seam.shared.emplace_back(variable, own->result().variable);
       reader.lowered.facts[variable] = {.value = Value::none()};
       reader.stand_ins.erase(variable);
       reader.spots.erase(variable);
     }
-    if (reader.sets_entries || !remote_->stands_for(owner())) throw NotSwept();
+    if (reader.sets_entries || !remote_->stands_for(owner())) return false;
     const Fused fused = fuse(reader.lowered, recipe()->loop(), recipe()->results(), seam);
     uses_up_ = fused == Fused::kUsesUp;
-    if (fused == Fused::kNo || (uses_up_ && later_uses_ > 0)) throw NotSwept();
+    if (fused == Fused::kNo || (uses_up_ && later_uses_ > 0)) return false;
     reader.entry_value = kNoRegister;
     // The builder's functions follow the reader's.
     std::vector<py::object>& functions = reader.definitions.functions;
@@ -151,6 +149,7 @@ class SweepStream final : public RecordStream, Sweep {
          std::span(reader.lowered.facts).subspan(reader.places.size())) {
       reader.places.push_back(Place::fixed(to_python(facts.value, reader.definitions)));
     }
+    return true;
   }
 
   const LazyRemote::Ptr remote_;

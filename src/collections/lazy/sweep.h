@@ -7,9 +7,6 @@
 
 namespace chunkwise {
 
-// The pass cannot be a sweep. Nothing has been changed.
-struct NotSwept {};
-
 // What such a loop is lowered and run with.
 class Sweep {
  public:
@@ -17,8 +14,8 @@ class Sweep {
 
   virtual const Recipe::Ptr& recipe() const = 0;
   virtual EntrySource for_lowering() = 0;
-  // Makes it a loop over the table. Throws NotSwept.
-  virtual void fuse_into(LiveLoop& reader) = 0;
+  // Makes it a loop over the table, unless it returns false.
+  virtual bool fuse_into(LiveLoop& reader) = 0;
   // Whether the fused loop has no reader to set aside, and so can be planned in any way.
   bool is_plain() const {
     return !recipe()->loop().fusion &&

@@ -8,15 +8,15 @@
 #include <vector>
 
 #include "base/job.h"
-#include "plan/plan.h"
+#include "pass/stream_context.h"
 
 namespace chunkwise {
 
-class Explanation {
+class Explanation final : public PlanListener {
  public:
   // Notes which lines the pieces run, and the plan's remarks.
-  void add(const LoweredLoop& loop, const Plan& plan);
-  void withdraw(const LoweredLoop& loop, const Plan& plan);
+  void add(const LoweredLoop& loop, const Plan& plan) override;
+  void withdraw(const LoweredLoop& loop, const Plan& plan) override;
 
   std::string render(const JobRequest& request, const JobOutcome& outcome) const;
 

@@ -241,14 +241,14 @@ PyObject* next_of_stage(PyObject* self) {
       const uint64_t before = std::exchange(stage.asker, asker);
       if (before != 0 && before != asker) give_up_model(stage.model);
     }
-    auto& unsettled = current_run().put_off_loops;
-    if (std::exchange(stage.is_ahead, false)) unsettled.extract(stage.model);
+    AssumptionLedger& assumptions = current_run().assumptions;
+    assumptions.remove(stage.is_ahead);
     const uint64_t ended = ended_loops;
     auto item = py::reinterpret_steal<py::object>(PyIter_Next(stage.generator.ptr()));
     stage.hides_resumption |= ended != ended_loops;
     // If the loop leaves now, CPython's iterator still has the rest of the group.
-    stage.is_ahead = item && stage.out_of_step && stage.reads_iterator && stage.hides_resumption;
-    if (stage.is_ahead) unsettled.insert(stage.model);
+    if (item && stage.out_of_step && stage.reads_iterator && stage.hides_resumption)
+      stage.is_ahead = assumptions.add(stage.model);
     const bool for_loop =
         LoopLink::innermost != nullptr && LoopLink::innermost->iterator.ptr() == self;
     if (stage.out_of_step && PyErr_Occurred() == nullptr && !(for_loop && stage.approved))

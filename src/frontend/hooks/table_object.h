@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "base/job.h"
+#include "frontend/assumptions.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/native_type.h"
 #include "frontend/source/effects.h"
@@ -66,11 +67,7 @@ struct TableRun {
   std::shared_ptr<Spreader> spreader;
   std::unordered_set<const Node*> unspread;    // The loops that it could not split.
   std::unordered_set<const Node*> never_solo;  // Those that it could not run natively either.
-  // The bans of the loops that were put off, and might yet prove to raise, and of the stages that
-  // are ahead of their readers. None may be left at the end.
-  std::multiset<std::string> put_off_loops;
-  // These see to that for loops that were kept as recipes, unless a demand has.
-  std::vector<std::function<void()>> owed_checks;
+  AssumptionLedger assumptions;
   WalkCount walk;
   SoleArguments arguments;
   HoldingCall holding;
@@ -175,7 +172,8 @@ struct Stage {
   py::object sources;  // The iterators that it reads, for as long as the real one would hold them.
   bool reads_iterator = false;    // Which, unlike a table, others may go on with.
   bool hides_resumption = false;  // That iterator may answer them without asking the table.
-  bool is_ahead = false;          // Its model is among TableRun::put_off_loops for that reason.
+  AssumptionLedger::Entry
+      is_ahead;  // Among the run's, while it is ahead of its reader for that reason.
   bool approved = false;
   bool failed = false;  // Unlike the real iterator, it cannot go on after an exception.
 };

@@ -1,4 +1,4 @@
-#include "driver/plan_cache.h"
+#include "collections/plan_cache.h"
 
 #include <algorithm>
 #include <list>

@@ -1,4 +1,4 @@
-#include "driver/loop_runner.h"
+#include "collections/loop_runner.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
@@ -13,8 +13,7 @@
 #include "collections/lazy/lazy_pass.h"
 #include "collections/lazy/semi_join.h"
 #include "collections/lazy/sweep.h"
-#include "driver/picker.h"
-#include "driver/plan_cache.h"
+#include "collections/plan_cache.h"
 #include "frontend/hooks/nest_review.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
@@ -103,8 +102,8 @@ void LoopRunner::explain_next_run(std::string reason) {
                                             .reason = std::move(reason)};
 }
 
-std::string LoopRunner::unlowered(const Nest& nest, const std::string& reason) {
-  if (order_ != SourceOrder::kSorted) throw NeedsOrder();
+LoopRunner::Result LoopRunner::unlowered(const Nest& nest, const std::string& reason) {
+  if (order_ != SourceOrder::kSorted) return Unsuited();
   explain_next_run(reason);
   review_nest(nest, nullptr, nullptr);
   return reason;
@@ -131,26 +130,26 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys,
   Strategy::Lasting& lasting =
       context_.setbacks[{nest.empty() ? 0 : nest.front().loop->id, position.line}];
   if (sweep_ != nullptr && (passes_ == kMaxPasses || lasting.caution == Caution::kSequential))
-    throw NotSwept();
+    return Unsuited();
   if (++passes_ > kMaxPasses) return unlowered(nest, too_many_stops_);
   const Clock::time_point start = Clock::now();
   Strategy strategy{.lasting = lasting, .closes_groups = closes_groups_ && !until, .stop = until};
   std::optional<Result> result;
   while (!result) {
-    try {
-      result = attempt(nest, keys, strategy);
-    } catch (const PassFailed& failure) {
-      strategy.learn(failure);
-      const bool is_hopeless =
-          strategy.is_sequential() || (!strategy.closes_groups && !reads_records()) ||
-          !strategy.regroups || strategy.traces || failure.remedy == PassFailed::Remedy::kWithdrawn;
-      if (sweep_ != nullptr && is_hopeless && failure.spoiled) sweep_->recipe()->give_up();
-      if (sweep_ != nullptr && is_hopeless) throw NotSwept();
-      if (order_ != SourceOrder::kSorted && is_hopeless && !failure.spoiled) throw NeedsOrder();
-      lasting = strategy.lasting;
-      closes_groups_ = strategy.closes_groups;
-      if (failure.spoiled) throw StartOver{};
-    }
+    Attempt tried = attempt(nest, keys, strategy);
+    if (auto* const ended = std::get_if<Result>(&tried)) result = std::move(*ended);
+    const auto* const failure = std::get_if<PassFailed>(&tried);
+    if (failure == nullptr) continue;
+    strategy.learn(*failure);
+    const bool is_hopeless = strategy.is_sequential() ||
+                             (!strategy.closes_groups && !reads_records()) || !strategy.regroups ||
+                             strategy.traces || failure->remedy == PassFailed::Remedy::kWithdrawn;
+    if (sweep_ != nullptr && is_hopeless && failure->spoiled) sweep_->recipe()->give_up();
+    if (is_hopeless && !failure->spoiled && (sweep_ != nullptr || order_ != SourceOrder::kSorted))
+      return Unsuited();
+    lasting = strategy.lasting;
+    closes_groups_ = strategy.closes_groups;
+    if (failure->spoiled) throw StartOver{};
   }
   receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
   const auto* const outcome = std::get_if<PassOutcome>(&*result);
@@ -163,15 +162,11 @@ bool LoopRunner::run_unsorted(const Asker& asker, SourceOrder order) {
   source_->is_whole = true;
   const Scoped rows(source_->rows, source_->remote->in_any_order());
   const Scoped uncounted(passes_, 0);
-  try {
-    run(asker, source_->rows.keys);
-    return true;
-  } catch (const NeedsOrder&) {
-    return false;
-  }
+  return !std::holds_alternative<Unsuited>(run(asker, source_->rows.keys));
 }
 
-std::variant<LiveLoop, NotLowered> LoopRunner::lower(const Nest& nest, const Strategy& strategy) {
+std::optional<std::variant<LiveLoop, NotLowered>> LoopRunner::lower(const Nest& nest,
+                                                                    const Strategy& strategy) {
   const LastGroup last_group = strategy.closes_groups && (sweep_ == nullptr || reads_records())
                                    ? LastGroup::kClosed
                                    : LastGroup::kLeftOpen;
@@ -183,44 +178,48 @@ std::variant<LiveLoop, NotLowered> LoopRunner::lower(const Nest& nest, const Str
   auto lowered =
       lower_nest(nest, context_.source, context_.records, sweep_->for_lowering(), last_group);
   auto* const loop = std::get_if<LiveLoop>(&lowered);
-  if (loop == nullptr || !why_it_stops(loop->lowered.program).empty()) throw NotSwept();
-  sweep_->fuse_into(*loop);
+  if (loop == nullptr || !why_it_stops(loop->lowered.program).empty() || !sweep_->fuse_into(*loop))
+    return std::nullopt;
   return lowered;
 }
 
-std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const KeySet& keys,
-                                                      const Strategy& strategy) {
+bool LoopRunner::suits(const Plan& plan) const {
+  if (sweep_ != nullptr) return plan.mode <= (reads_records() ? Mode::kPartly : Mode::kParallel);
+  return order_ == SourceOrder::kSorted || (plan.mode == Mode::kParallel && !source_->write_back);
+}
+
+LoopRunner::Attempt LoopRunner::attempt(const Nest& nest, const KeySet& keys,
+                                        const Strategy& strategy) {
   if (strategy.is_sequential()) return unlowered(nest, strategy.lasting.reason);
   if (source_ != nullptr && StandIn::of(source_->owner) == nullptr) {
     return unlowered(nest, "it uses all of what it loops over");
   }
   auto lowered = lower(nest, strategy);
-  if (const auto* failure = std::get_if<NotLowered>(&lowered)) {
+  if (!lowered) return Unsuited();
+  if (const auto* failure = std::get_if<NotLowered>(&*lowered)) {
     return unlowered(nest, failure->reason);
   }
-  auto& loop = std::get<LiveLoop>(lowered);
+  auto& loop = std::get<LiveLoop>(*lowered);
   if (source_ == nullptr && sweep_ == nullptr) {
     if (auto reason = excerpt_lazy_variables(context_, loop, keys, *receipt_)) {
       review_nest(nest, nullptr, nullptr);
       return *reason;
     }
   }
-  if (build_lazy_variables(loop)) return std::nullopt;
+  if (build_lazy_variables(loop)) return LowerAgain();
   std::optional<AnyOrder> any_order;
-  if (order_ == SourceOrder::kUnknown) any_order.emplace(context_, loop, *source_);
+  if (order_ == SourceOrder::kUnknown && !any_order.emplace(context_, loop).prepare(*source_))
+    return Unsuited();
   loop.lowered.is_out_of_order = order_ == SourceOrder::kByPositions;
   HeldLoop held(context_, nest, loop, source_);
-  if (held.prepare()) return std::nullopt;
+  if (held.prepare()) return LowerAgain();
   loop.lowered.most_sent = Holding::threshold;
   const auto planned =
       plan_for(loop, held.obstacle(), strategy.carrying.value_or(Carrying::kBounded));
   const Plan& plan = *planned;
-  if (sweep_ != nullptr && plan.mode > (reads_records() ? Mode::kPartly : Mode::kParallel))
-    throw NotSwept();
-  const bool is_unsorted = order_ != SourceOrder::kSorted;
-  if (is_unsorted && (plan.mode != Mode::kParallel || source_->write_back)) throw NeedsOrder();
+  if (!suits(plan)) return Unsuited();
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
-    throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
+    return PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   }
   if (loop.lowered.is_of_drivers_items) {
     if (plan.mode != Mode::kParallel) throw LeftToDriver{plan.reason};
@@ -228,7 +227,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   }
   if (plan.mode != Mode::kParallel && runs_alone(nest, plan)) return PassOutcome();
   if (plan.mode == Mode::kSequential && held.fill_variables("a pass (" + plan.reason + ")")) {
-    return std::nullopt;
+    return LowerAgain();
   }
   // A statement that pieces cannot run may cost the loop its model too.
   for (const std::string& reason :
@@ -239,31 +238,36 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
   if (plan.mode == Mode::kSequential) return plan.reason;
   const bool is_plain = source_ == nullptr && sweep_ == nullptr && loop.stand_ins.empty();
-  if (is_plain && only_stops(plan) && Picker::pays(context_)) return why_it_stops(plan.program);
+  if (is_plain && only_stops(plan) && context_.is_large()) return why_it_stops(plan.program);
   if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
     too_many_stops_ = std::move(reason);
   }
-  try {
-    Holding holding = held.holding();
-    holding.must_finish = is_unsorted || (sweep_ != nullptr && !sweep_->may_stop());
-    if (source_ != nullptr) {
-      holding.position_bound = source_->rows.held->position_bound;
-      const PassOutcome outcome = run_plan(plan, strategy, keys, loop, std::move(holding), held);
-      if (any_order) any_order->commit();
-      return outcome;
-    }
-    const auto run = [&](const Plan& chosen, Holding own) {
-      return run_plan(chosen, strategy, keys, loop, std::move(own), held);
-    };
-    return run_lazily(
-        {context_, nest, loop, plan, keys, *receipt_, sweep_, std::move(holding), run});
-  } catch (const PassFailed& failure) {
-    if (failure.remedy == PassFailed::Remedy::kCarry && context_.explanation != nullptr)
-      context_.explanation->withdraw(loop.lowered, plan);
-    const bool has_filled = held.fill(failure.fill, "a pass (" + failure.reason + ")");
-    if (failure.remedy != PassFailed::Remedy::kFill || has_filled) throw;
-    throw PassFailed{.reason = failure.reason};
-  }
+  Attempt tried = carry_out(nest, plan, strategy, keys, loop, held);
+  if (any_order && std::holds_alternative<Result>(tried)) any_order->commit();
+  return tried;
+}
+
+LoopRunner::Attempt LoopRunner::carry_out(const Nest& nest, const Plan& plan,
+                                          const Strategy& strategy, const KeySet& keys,
+                                          LiveLoop& loop, HeldLoop& held) {
+  Holding holding = held.holding();
+  holding.must_finish =
+      order_ != SourceOrder::kSorted || (sweep_ != nullptr && !sweep_->may_stop());
+  if (source_ != nullptr) holding.position_bound = source_->rows.held->position_bound;
+  const auto run = [&](const Plan& chosen, Holding own) {
+    return run_plan(chosen, strategy, keys, loop, std::move(own), held);
+  };
+  const Tried<PassOutcome> tried =
+      source_ != nullptr
+          ? run(plan, holding)
+          : run_lazily({context_, nest, loop, plan, keys, *receipt_, sweep_, holding, run});
+  if (const auto* const outcome = std::get_if<PassOutcome>(&tried)) return *outcome;
+  const auto& failure = std::get<PassFailed>(tried);
+  if (failure.remedy == PassFailed::Remedy::kCarry && context_.explanation != nullptr)
+    context_.explanation->withdraw(loop.lowered, plan);
+  const bool has_filled = held.fill(failure.fill, "a pass (" + failure.reason + ")");
+  if (failure.remedy != PassFailed::Remedy::kFill || has_filled) return failure;
+  return PassFailed{.reason = failure.reason};
 }
 
 // A partly parallel pass is better where its pieces take the driver's work, but they leave it the
@@ -280,8 +284,9 @@ bool LoopRunner::runs_alone(const Nest& nest, const Plan& plan) {
          run_solo(context_, nest, {source_->owner, source_->part}, UINT64_MAX);
 }
 
-PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, const KeySet& keys,
-                                 LiveLoop& loop, Holding holding, HeldLoop& held) {
+Tried<PassOutcome> LoopRunner::run_plan(const Plan& plan, const Strategy& strategy,
+                                        const KeySet& keys, LiveLoop& loop, Holding holding,
+                                        HeldLoop& held) {
   std::vector<py::object> variables;
   for (const Place& place : loop.places) {
     variables.push_back(place.get());
@@ -297,9 +302,11 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
   Strategy own = strategy;
   own.may_replan = reads_records() && loop.stand_ins.empty() && !loop.lowered.grouper &&
                    !plan.program.closing && !plan.with_uploads;
-  PassOutcome outcome =
+  Tried<PassResult> tried =
       run_pass(plan, own, keys, source_ != nullptr ? *source_->rows.held->table : context_.table,
-               loop.definitions, variables, holding, updated);
+               loop.definitions, std::move(variables), std::move(holding), updated);
+  if (auto* const failure = std::get_if<PassFailed>(&tried)) return std::move(*failure);
+  auto& result = std::get<PassResult>(tried);
   // A few records taken by hand beforehand do not make it sequential.
   if (read_in_order_ > kFewRecords) {
     updated.mode = "partly";
@@ -307,15 +314,14 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
   }
   receipt() = updated;
   for (size_t i = 0; i < loop.places.size(); ++i) {
-    if (!loop.places[i].is_fixed()) loop.places[i].set(variables[i]);
+    if (!loop.places[i].is_fixed()) loop.places[i].set(result.variables[i]);
   }
-  held.commit(holding, outcome.stop.has_value());
+  held.commit(result);
   loop.finish();
   // Items that come later might not be ordered with those that were dropped.
   const auto is_sorted = [](auto& facts) { return facts.best_only && facts.best_only->sorts_all; };
-  if (outcome.stop && std::ranges::any_of(loop.lowered.facts, is_sorted))
-    give_up_model(kSortedHead);
-  return outcome;
+  if (result.stop && std::ranges::any_of(loop.lowered.facts, is_sorted)) give_up_model(kSortedHead);
+  return PassOutcome{result.stop};
 }
 
 void LoopRunner::report_sequential(const std::string& reason) {

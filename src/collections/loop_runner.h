@@ -6,7 +6,7 @@
 #include <string>
 #include <variant>
 
-#include "driver/table_stream.h"
+#include "collections/lazy/lazy_pass.h"
 #include "frontend/lower/lower.h"
 
 namespace chunkwise {
@@ -26,6 +26,11 @@ enum class SourceOrder : uint8_t {
 
 class LoopRunner {
  public:
+  // The loop cannot be a sweep, or cannot take its source out of order. Nothing has been changed.
+  struct Unsuited {};
+  // A text says why the loop must be given its items in order.
+  using Result = std::variant<PassOutcome, std::string, Unsuited>;
+
   // The iterator is over a `source`, a lazy collection for a `sweep`, or else the job's table. All
   // must outlive this.
   explicit LoopRunner(const StreamContext& context, HeldSource* source = nullptr,
@@ -35,10 +40,9 @@ class LoopRunner {
   // To be told who is asking for each item. True if it is not the loop that asked last.
   bool take_asker(const Asker& asker);
 
-  // Runs the asker's loops on the items in `keys`, or says why they must be given those in order.
-  // The pass may stop at the record `until`, and so read nothing past it.
-  std::variant<PassOutcome, std::string> run(const Asker& asker, const KeySet& keys,
-                                             const std::optional<Key>& until = {});
+  // Runs the asker's loops on the items in `keys`. The pass may stop at the record `until`, and so
+  // read nothing past it.
+  Result run(const Asker& asker, const KeySet& keys, const std::optional<Key>& until = {});
   // Runs them on all of the source, without sorting its rows. False if that cannot be.
   bool run_unsorted(const Asker& asker, SourceOrder order);
   // For an asker that gets its items from the driver's memory.
@@ -55,17 +59,22 @@ class LoopRunner {
  private:
   static constexpr int kMaxPasses = 8;
 
-  using Result = std::variant<PassOutcome, std::string>;
+  struct LowerAgain {};
+  using Attempt = std::variant<Result, PassFailed, LowerAgain>;
 
   bool reads_records() const;
   void explain_next_run(std::string reason);
-  std::string unlowered(const Nest& nest, const std::string& reason);
-  // None if the nest must be lowered again. Throws PassFailed.
-  std::optional<Result> attempt(const Nest& nest, const KeySet& keys, const Strategy& strategy);
-  std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const Strategy& strategy);
+  Result unlowered(const Nest& nest, const std::string& reason);
+  Attempt attempt(const Nest& nest, const KeySet& keys, const Strategy& strategy);
+  // None if it cannot be a sweep.
+  std::optional<std::variant<LiveLoop, NotLowered>> lower(const Nest& nest,
+                                                          const Strategy& strategy);
+  bool suits(const Plan& plan) const;
+  Attempt carry_out(const Nest& nest, const Plan& plan, const Strategy& strategy,
+                    const KeySet& keys, LiveLoop& loop, HeldLoop& held);
   bool runs_alone(const Nest& nest, const Plan& plan);
-  PassOutcome run_plan(const Plan& plan, const Strategy& strategy, const KeySet& keys,
-                       LiveLoop& loop, Holding holding, HeldLoop& held);
+  Tried<PassOutcome> run_plan(const Plan& plan, const Strategy& strategy, const KeySet& keys,
+                              LiveLoop& loop, Holding holding, HeldLoop& held);
 
   const StreamContext& context_;
   HeldSource* source_;
