@@ -7,6 +7,7 @@
 #include "collections/held/arrange.h"
 #include "collections/held/census.h"
 #include "frontend/remote/stand_in.h"
+#include "frontend/text_of.h"
 #include "frontend/uses/liveness.h"
 #include "plan/route/sides.h"
 #include "program/operations.h"
