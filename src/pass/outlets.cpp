@@ -122,13 +122,26 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
     outlet.is_forced |= log.has_call_per_row && log.leaders.count == 0 && id_of(source) &&
                         source.rough_size() > most_rows_of(log);
     // A stage that follows an exchange is dear to run twice, and has no folds to spoil.
-    if (outlet.is_forced || plan.stride != 0) find_route(outlet);
+    if (outlet.is_forced || plan.stride != 0 || is_of_hot_key(log)) find_route(outlet);
   }
   if (outlets_.empty()) return;
   const auto& known = context.holding.known->large_logs;
   const auto lesson = known.empty() ? known.end() : known.find(encode(plan.program));
   is_foreseen_ = lesson != known.end();
   learn(is_foreseen_ ? lesson->second : Misfit());
+}
+
+// A hot key is split only if it has many records, so its calls by key are likely to be many too.
+bool Outlets::is_of_hot_key(const Log& log) const {
+  const auto keeps_all = [&](SinkIndex sink) {
+    return plan_.program.sinks[sink].fold == Fold::kAll;
+  };
+  if (context_.holding.hot_keys_around == 0 || log.is_folded ||
+      !std::ranges::all_of(log.sinks, keeps_all)) {
+    return false;
+  }
+  const std::optional<LogRoute> route = choose_route(plan_, log, seen_);
+  return route && route->way == LogRoute::Way::kByKey;
 }
 
 void Outlets::foresee(const Rounds& rounds) {
@@ -182,6 +195,8 @@ void Outlets::part_siblings() {
 void Outlets::find_route(Outlet& outlet) {
   outlet.route = choose_route(plan_, *outlet.log, seen_);
   if (outlet.route && !outlet.log->is_folded) consider_relay(*outlet.route);
+  if (outlet.route && context_.holding.sort)
+    sort_rows(*outlet.route, *outlet.log, *context_.holding.sort);
   outlet.leaders = {};
   outlet.is_limited = outlet.route && !outlet.is_forced;
   outlet.is_streamed = outlet.route && outlet.is_forced && can_stream(*outlet.route);

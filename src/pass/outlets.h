@@ -91,6 +91,7 @@ class Outlets {
   };
 
   void find_route(Outlet& outlet);
+  bool is_of_hot_key(const Log& log) const;
   void join_siblings();
   void part_siblings();
   bool can_stream(const LogRoute& route) const;

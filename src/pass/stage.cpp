@@ -331,7 +331,7 @@ void PassStage::hold(const GatheredLog& gathered) {
       HeldCollection{.job = context_.holding.job,
                      .table = gathered.table,
                      .format = gathered.route.format,
-                     .in_order = log.has_entries ? in_key_order_ : true,
+                     .in_order = log.has_entries ? in_key_order_ : !sorts_rows(gathered.route),
                      .position_bound = gathered.position_bound,
                      .classes = context_.definitions.classes,
                      .records = context_.definitions.records});

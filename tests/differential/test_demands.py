@@ -6,7 +6,12 @@ from harness import check, split
 from test_language import load
 
 TABLE = tables.transactions(6000)
-WASTE = ["frontend.held_sort", "frontend.held_ranks", "frontend.stand_in_filled"]
+WASTE = [
+    "driver.recipe_sorted",
+    "frontend.held_sort",
+    "frontend.held_ranks",
+    "frontend.stand_in_filled",
+]
 WASTE += ["frontend.model_unfaithful", "frontend.holding_given_up"]
 
 

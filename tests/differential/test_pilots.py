@@ -1,6 +1,7 @@
-"""A pilot foresees large logs, so that no round is given up, and sibling logs share a stage."""
+"""A pilot foresees large logs, sibling logs share a stage, and a list is sorted as it is built."""
 
 import random
+import re
 import textwrap
 
 import harness
@@ -106,3 +107,56 @@ def test_large_dicts_with_like_keys_share_a_stage(key, saved):
 def test_siblings_part_when_a_late_key_has_another_type(odd):
     probes = probes_of(SIBLINGS % f"{odd} if t.ts > 11_000 else t.payee")
     assert probes["a log did not fit"]
+
+
+IN_ORDER = """
+    digest = 0
+    for item in %s:
+        digest = (digest * 31 + %s) %% 1_000_003
+    return digest"""
+
+
+@pytest.mark.parametrize(
+    "ordered, part",
+    [
+        ("sorted(txns, key=lambda t: t.day)", "item.ts"),
+        ("sorted(txns, key=lambda t: (-t.day, str(t.payee)), reverse=True)", "item.ts"),
+        ("sorted((t.day, t.x, t.ts) for t in txns if t.x > 20)", "item[2]"),
+        ("sorted([t.payee for t in txns], reverse=True)", "item"),
+    ],
+)
+def test_a_list_is_sorted_as_it_is_built(ordered, part):
+    assert rounds_saved_by("sorted_as_built", IN_ORDER % (ordered, part)) >= 1
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "t.x if t.ts != 11_000 else float('nan')",
+        "t.day if t.ts != 11_000 else None",
+        "t.day if t.ts < 11_000 else t.x",
+        "str(t.day) * (1 if t.ts != 11_000 else 5000)",
+    ],
+)
+def test_a_late_key_that_rows_cannot_sort_is_sorted_as_in_cpython(key):
+    probes_of(IN_ORDER % (f"sorted(txns, key=lambda t: {key})", "item.ts"))
+
+
+def test_a_list_keeps_its_own_order_beside_its_sorted_copy():
+    body = """
+        rows = [(t.day, t.ts) for t in txns if t.x > 80]
+        digest = 0
+        for day, ts in sorted(rows):
+            digest = (digest * 31 + ts) % 1_000_003
+        return digest, rows"""
+    probes_of(body)
+
+
+def test_explain_shows_the_price_of_the_way_that_was_rejected():
+    source = """
+        def job(txns):
+            payees = {t.payee for t in txns}
+            return len(payees)"""
+    text = harness.split(source, TABLE, threshold=THRESHOLD, explain=True).value.decode()
+    found = re.search(r"computed for each reader, .* (\d+) ms .*; built, .* (\d+) ms", text)
+    assert found and int(found[1]) <= int(found[2]), text

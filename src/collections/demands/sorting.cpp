@@ -8,6 +8,7 @@
 #include "collections/demands/algebra.h"
 #include "collections/demands/lazy_sort.h"
 #include "collections/demands/ranks.h"
+#include "collections/lazy/lazy_remote.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/key_order.h"
 #include "frontend/hooks/models.h"
@@ -27,6 +28,10 @@ constexpr const char* kUnordered = "a sort of values that are not totally ordere
 
 // `items` is a list that nothing else is going to use, of (sort key, item) if `paired`.
 py::object sort_gathered(py::handle items, bool paired, bool reverse, const std::string& name) {
+  if (const LazyRemote::Ptr lazy = StandIn::of(items) ? LazyRemote::of(items) : nullptr) {
+    if (std::shared_ptr<Remote> sorted = lazy->sorted(*StandIn::of(items), paired, reverse))
+      return StandIn::make(py::list(), std::move(sorted), name);
+  }
   if (const HeldEntries::Ptr entries = HeldEntries::of(items)) {
     if (HeldEntries::Ptr sorted = entries->sorted(paired, reverse)) {
       CW_PROBE("frontend.held_sort");

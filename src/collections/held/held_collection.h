@@ -9,13 +9,13 @@
 #include "cpython/convert.h"
 #include "pass/knowledge.h"
 #include "pass/scratch_link.h"
+#include "pass/sorted_route.h"
 #include "plan/plan.h"
 #include "runtime/outputs.h"
 
 namespace chunkwise {
 
 class StandIn;
-struct LogRoute;
 struct StreamContext;
 
 struct HeldCollection {
@@ -77,6 +77,9 @@ struct Holding {
   std::map<VariableIndex, HeldCollection::Ptr> variables;  // Those with a VariableFacts::held.
   // Without this, a pass that would leave a held list's last item in the driver is withdrawn.
   bool takes_open_items = false;
+
+  // If it is granted, the list's table is in sorted order, and so is not `in_order`.
+  std::optional<SortWish> sort;
 
   Knowledge* known = nullptr;  // Set if `job` is.
   // Asked before the first stage writes rows. If it says no, the pass is withdrawn.

@@ -149,6 +149,14 @@ bool LazyRemote::should_sweep(int later_uses) {
   return should_sweep(later_uses);
 }
 
+std::shared_ptr<Remote> LazyRemote::sorted(const StandIn& owner, bool is_paired, bool is_reversed) {
+  if (!stands_for(owner) || !result().is_list() || result().is_mutable ||
+      recipe_->results().lazy.size() > 1 || !should_sweep(count_later_uses())) {
+    return nullptr;
+  }
+  return recipe_->build_sorted(is_paired, is_reversed);
+}
+
 std::optional<uint64_t> LazyRemote::size() {
   if (recipe_->is_built()) return std::nullopt;
   recipe_->require_fresh();

@@ -68,11 +68,14 @@ std::vector<py::object> Recipe::fresh_variables(const LoweredLoop& form) {
 
 std::optional<PassResult> Recipe::run(const LoweredLoop& form, const KeySet& keys,
                                       Holding::Review review) {
-  return run_with(form, keys,
-                  {.job = &context_.table,
-                   .known = &context_.known,
-                   .review = std::move(review),
-                   .stream = &context_});
+  return run_with(form, keys, holding_with(std::move(review)));
+}
+
+Holding Recipe::holding_with(Holding::Review review) const {
+  return {.job = &context_.table,
+          .known = &context_.known,
+          .review = std::move(review),
+          .stream = &context_};
 }
 
 std::optional<PassResult> Recipe::run_with(const LoweredLoop& form, const KeySet& keys,
@@ -131,6 +134,27 @@ void Recipe::build() {
   std::optional<PassResult> outcome = run(loop(), KeySet::all(), has_no_groups);
   if (!outcome) give_up();
   keep(std::move(*outcome));
+}
+
+std::shared_ptr<Remote> Recipe::build_sorted(bool is_paired, bool is_reversed) {
+  const VariableIndex list = results().lazy[0].variable;
+  Holding holding = holding_with({});
+  holding.sort = {list, is_paired, is_reversed};
+  std::optional<PassResult> outcome = run_with(loop(), KeySet::all(), std::move(holding));
+  if (!outcome) return nullptr;
+  const auto left = outcome->held.find(list);
+  if (left == outcome->held.end() || left->second.whole()->in_order) {
+    keep(std::move(*outcome));
+    return nullptr;
+  }
+  CW_PROBE("driver.recipe_sorted");
+  const auto sorted = std::make_shared<HeldCollection>(*left->second.whole());
+  sorted->in_order = true;
+  if (is_paired) sorted->format.value = Packing(sorted->format.value->items[1]);
+  note(results().lazy[0], fmt::format("stays in the cluster, with {} entries", sorted->size()));
+  charge(cost_of_building(estimate()));
+  note_checked();
+  return HeldRemote::make(context_, sorted, names_[0]);
 }
 
 void Recipe::build_if_small() {

@@ -63,6 +63,9 @@ class Recipe {
 
   bool is_built() const { return is_built_; }
   void build();
+  // For a recipe of one list, of items that cannot change: those in sorted order. Null if the list
+  // has been built instead, or cannot be.
+  std::shared_ptr<Remote> build_sorted(bool is_paired, bool is_reversed);
   // Otherwise its estimate has rows afterwards.
   void build_if_small();
   // Once it is built: the entries of the result with this index. It keeps no hold on them.
@@ -83,6 +86,7 @@ class Recipe {
 
  private:
   std::optional<PassResult> run_with(const LoweredLoop& form, const KeySet& keys, Holding holding);
+  Holding holding_with(Holding::Review review) const;
   void keep(PassResult outcome);
   std::shared_ptr<Remote> entries_in(PassResult& outcome, size_t index) const;
   std::vector<py::object> fresh_variables(const LoweredLoop& form);
