@@ -9,12 +9,13 @@
 #include "collections/held/held_collection.h"
 #include "collections/held/held_remote.h"
 #include "collections/held/item_pass.h"
+#include "collections/plan_cache.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/new_characters.h"
 #include "driver/job_world.h"
-#include "driver/plan_cache.h"
 #include "driver/reached_record.h"
 #include "driver/resident_support.h"
+#include "driver/result/explain.h"
 #include "driver/result/results.h"
 #include "driver/result/send_result.h"
 #include "driver/result/versions.h"
@@ -78,19 +79,6 @@ void add_named_columns(py::handle value, const Schema& schema, std::set<ColumnIn
     for (py::handle item : value) {
       if (PyUnicode_Check(item.ptr())) add_named_columns(item, schema, columns);
     }
-  }
-}
-
-// Such a loop might have raised, and the job would then have come to another end.
-void require_no_skipped_loop() {
-  // A later one may do an earlier one's work too.
-  for (auto& checks = current_run().owed_checks; !checks.empty();) {
-    const std::function<void()> check = std::move(checks.back());
-    checks.pop_back();
-    check();
-  }
-  if (const auto& skipped = current_run().put_off_loops; !skipped.empty()) {
-    give_up_model(*skipped.begin());
   }
 }
 
@@ -197,7 +185,7 @@ class Job {
         if (second || reached->table == &table_) outcome_.exception->key = reached->key();
       }
     }
-    require_no_skipped_loop();
+    current_run().assumptions.settle();
     outcome_.collections = std::move(current_run().notes);
   }
 
@@ -223,7 +211,7 @@ class Job {
       }
       entries = ResultEntries::of(value);
     }
-    require_no_skipped_loop();
+    current_run().assumptions.settle();
     if (request_.explain) return {};
     const MemoryUse use("its result is being sent");
     if (!request_.save_as) {

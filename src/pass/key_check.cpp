@@ -70,12 +70,12 @@ class KeyCheck {
     Collector keys({.fold = Fold::kFirst, .keys = 1}, 0, {}, plans_.finder.program.classes);
     keys.absorb({.ticks = pairs.ticks, .keys = {pairs.keys[0]}}, 0);
     if (keys.least_size() != pairs.size()) return false;
-    const Estimate loop = Estimate::of_table(job_.rough_size());
-    const double scale = double(loop.records) / double(flight->records);
+    const uint64_t records = job_.rough_size();
+    const double scale = double(records) / double(flight->records);
     const double uses = scale * double(flight->calls[LocalKeys::kUses].operands[0].at(0).number());
     const Option checked{"kept in place once a pass has checked its keys",
-                         cost_of_checking_keys(loop, uses, scale * double(pairs.size()))};
-    const Option moved{"regrouped", cost_of_regrouping_uses(loop, uses)};
+                         cost_of_checking_keys(records, uses, scale * double(pairs.size()))};
+    const Option moved{"regrouped", cost_of_regrouping_uses(uses)};
     const bool pays = checked.price < moved.price;
     const StreamContext* const stream = context_.holding.stream;
     if (stream != nullptr && stream->explanation != nullptr) {

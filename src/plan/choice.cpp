@@ -13,7 +13,7 @@ constexpr double kScannedRecord = 3;
 constexpr double kSearchedRow = 20;
 constexpr double kWrittenRow = 80;
 constexpr double kRegroupedRow = 250;
-constexpr double kCheckedUse = 60;  // Of a key, to find it and then to keep its state in place.
+constexpr double kCheckedUse = 125;  // Of a key, to find it and then to keep its state in place.
 constexpr double kReadRow = 10;
 constexpr double kSentKey = 300;    // To one node.
 constexpr double kVisit = 200'000;  // Of one node, in a round or an exchange.
@@ -54,11 +54,6 @@ double cost_of_reading(const Estimate& recipe) {
 }
 
 }  // namespace
-
-Estimate Estimate::of_table(uint64_t records) {
-  constexpr uint64_t kUsualRecordsPerNode = 1'250'000;
-  return {records, 1 + records / kUsualRecordsPerNode};
-}
 
 double cost_of_scan(const Estimate& recipe) {
   return double(recipe.records) * (kScannedRecord + recipe.steps_per_record * kNanosecondsPerStep) +
@@ -104,12 +99,12 @@ Choice choose_for_sweep(const Estimate& recipe, int later_uses, double spent) {
   return {sweeps < built ? Way::kRunDemand : Way::kBuild, sweeps, built};
 }
 
-double cost_of_regrouping_uses(const Estimate& loop, double uses) {
-  return uses * kRegroupedRow + double(loop.nodes) * kVisitsToRegroup * kVisit;
+double cost_of_regrouping_uses(double uses) {
+  return uses * kRegroupedRow;
 }
 
-double cost_of_checking_keys(const Estimate& loop, double uses, double keys) {
-  return cost_of_scan(loop) + uses * kCheckedUse + cost_of_regrouping_uses(loop, keys);
+double cost_of_checking_keys(uint64_t records, double uses, double keys) {
+  return double(records) * kScannedRecord + uses * kCheckedUse + keys * kRegroupedRow;
 }
 
 std::string compare(const Option& taken, const Option& rejected) {

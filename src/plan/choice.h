@@ -12,9 +12,6 @@ namespace chunkwise {
 
 // What is known of a recipe's work.
 struct Estimate {
-  // Until a round has shown how many nodes there are.
-  static Estimate of_table(uint64_t records);
-
   uint64_t records = 0;  // That its loop reads.
   uint64_t nodes = 1;    // That have them.
   // That building writes, from what the first pieces saw. None until it has proved too large for
@@ -62,8 +59,8 @@ Choice choose_for_sweep(const Estimate& recipe, int later_uses, double spent);
 // Of state that is used at keys which seem local (pass/key_check.h), `uses` times in all. One way
 // regroups a row for each use. The other checks the `keys` in a pass of its own, and then none
 // move.
-double cost_of_regrouping_uses(const Estimate& loop, double uses);
-double cost_of_checking_keys(const Estimate& loop, double uses, double keys);
+double cost_of_regrouping_uses(double uses);
+double cost_of_checking_keys(uint64_t records, double uses, double keys);
 
 // Whether a list is worth leaving out of a pass that must run all the same.
 bool is_worth_another_scan(const Estimate& list);

@@ -37,9 +37,8 @@ def probes_of(body, **options):
     return {name: count - before.get(name, 0) for name, count in run.probes.items()}
 
 
-def rounds_saved_by(name, body):
-    without = probes_of(body, without=[name])
-    return without["a round was run"] - probes_of(body)["a round was run"]
+def saved_by(name, body, step="a round was run"):
+    return probes_of(body, without=[name])[step] - probes_of(body)[step]
 
 
 @pytest.mark.parametrize(
@@ -52,7 +51,7 @@ def rounds_saved_by(name, body):
     ],
 )
 def test_no_round_is_given_up_for_large_state(value):
-    assert rounds_saved_by("pilots", f"found = {value}\nreturn list(found)[:5]") >= 1
+    assert saved_by("pilots", f"found = {value}\nreturn list(found)[:5]") >= 1
 
 
 @pytest.mark.parametrize(
@@ -100,7 +99,7 @@ SIBLINGS = """
 
 @pytest.mark.parametrize("key, saved", [("t.payee", 2), ("t.shop", 2), ("str(t.payee)", 1)])
 def test_large_dicts_with_like_keys_share_a_stage(key, saved):
-    assert rounds_saved_by("joint_logs", SIBLINGS % key) == saved
+    assert saved_by("joint_logs", SIBLINGS % key) == saved
 
 
 @pytest.mark.parametrize("odd", ["None", "float(t.payee)", "True", "[]"])
@@ -126,7 +125,7 @@ IN_ORDER = """
     ],
 )
 def test_a_list_is_sorted_as_it_is_built(ordered, part):
-    assert rounds_saved_by("sorted_as_built", IN_ORDER % (ordered, part)) >= 1
+    assert saved_by("sorted_as_built", IN_ORDER % (ordered, part), "gathered a scratch table") == 1
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,9 @@ namespace {
 
 using analysis::IndexSet;
 
+// Until a round has shown how many nodes there are.
+constexpr uint64_t kUsualRecordsPerNode = 1'250'000;
+
 double steps_in(const Block& block) {
   constexpr double kStepsOfCall = 40;
   constexpr double kStepsOfTrees = 2000;
@@ -50,7 +53,8 @@ double steps_per_record(const Program& program, const Costs& first) {
 
 Estimate estimate_for(const PlannedLoop& planned) {
   const StreamContext& context = planned.context;
-  Estimate estimate = Estimate::of_table(context.table.rough_size());
+  Estimate estimate{.records = context.table.rough_size()};
+  estimate.nodes += estimate.records / kUsualRecordsPerNode;
   for (const PassReceipt& receipt : context.receipts) {
     estimate.nodes = std::max<uint64_t>(estimate.nodes, receipt.statistics.nodes.size());
   }
