@@ -4,7 +4,7 @@
 
 namespace chunkwise {
 
-AssumptionLedger::Entry AssumptionLedger::add(std::string ban, std::function<void()> check) {
+AssumptionLedger::Entry AssumptionLedger::add(std::string ban, std::function<bool()> check) {
   open_[++added_] = {std::move(ban), std::move(check)};
   return {added_};
 }
@@ -17,9 +17,9 @@ void AssumptionLedger::remove(Entry entry) {
 // The newest comes first, since its check may do an earlier one's work too.
 void AssumptionLedger::settle() {
   while (!open_.empty()) {
-    const auto [number, assumption] = *open_.rbegin();
-    if (assumption.check) assumption.check();
-    if (open_.contains(number)) give_up_model(assumption.ban);
+    const auto newest = open_.extract(std::prev(open_.end()));
+    const Assumption& assumption = newest.mapped();
+    if (!assumption.check || !assumption.check()) give_up_model(assumption.ban);
   }
 }
 

@@ -1,11 +1,12 @@
 // The ledger of what one run of a job has taken on trust: that a loop or a sort which was put off
-// would not have raised, or that nothing has seen a model read ahead. The job's result is sent only
-// once it is empty. For the driver's thread only.
+// would not have raised, that a cache's keys are apart, or that nothing has seen a model read
+// ahead. The job's result is sent only once it is empty. For the driver's thread only.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 namespace chunkwise {
 
@@ -15,11 +16,21 @@ class AssumptionLedger {
     uint64_t number = 0;  // Zero is none.
   };
 
-  // `check` must remove the entry if the assumption holds. One that stays starts the job again,
-  // with `ban` among its banned models.
-  Entry add(std::string ban, std::function<void()> check = {});
+  // `check` says whether it holds. If not, or without one, the job starts again with `ban` among
+  // its banned models.
+  Entry add(std::string ban, std::function<bool()> check = {});
   // It is known to hold. Does nothing for an entry that has gone.
   void remove(Entry entry);
+
+  // The open checks of that type.
+  template <class Check>
+  std::vector<const Check*> checks() const {
+    std::vector<const Check*> found;
+    for (const auto& [number, assumption] : open_) {
+      if (const auto* const check = assumption.check.target<Check>()) found.push_back(check);
+    }
+    return found;
+  }
 
   // Throws ModelUnfaithful unless all of them hold.
   void settle();
@@ -27,7 +38,7 @@ class AssumptionLedger {
  private:
   struct Assumption {
     std::string ban;
-    std::function<void()> check;
+    std::function<bool()> check;
   };
 
   std::map<uint64_t, Assumption> open_;

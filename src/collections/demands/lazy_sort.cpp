@@ -52,8 +52,8 @@ class LazySort final : public Remote, public std::enable_shared_from_this<LazySo
     const auto sort = std::make_shared<LazySort>(std::move(unsorted), name);
     if (sort->unsorted_.are_numbers) sort->numbers_ = StandIn::of(sort->items())->remote()->ranks;
     if (may_raise && !(sort->numbers_ && sort->numbers_->summary().is_ranked)) {
-      sort->assumption_ =
-          current_run().assumptions.add(kLazySorts, [sort] { sort->take_end(1, false); });
+      sort->assumption_ = current_run().assumptions.add(
+          kLazySorts, [sort] { return sort->take_end(1, false), true; });
     }
     return StandIn::make(py::list(), sort, name);
   }

@@ -107,8 +107,8 @@ std::optional<PassResult> Recipe::run_with(const LoweredLoop& form, const KeySet
 
 void Recipe::assume_no_error(const Ptr& recipe) {
   if (recipe->is_checked_) return;
-  recipe->assumption_ =
-      current_run().assumptions.add(ban_of(recipe->loop()), [recipe] { recipe->check(); });
+  recipe->assumption_ = current_run().assumptions.add(ban_of(recipe->loop()),
+                                                      [recipe] { return recipe->check(), true; });
 }
 
 void Recipe::note_checked() {

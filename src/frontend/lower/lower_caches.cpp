@@ -61,7 +61,7 @@ bool is_apart(py::handle part, Kinds numbers) {
 
 // Owed at the job's end, for one place in the keys of one cache.
 struct NumbersApart {
-  void operator()() const {
+  bool operator()() const {
     // Otherwise entries may have been dropped.
     bool apart = option_of(cache, "maxsize").is_none() ||
                  count_of(cache, "currsize") < option_of(cache, "maxsize").cast<int64_t>() ||
@@ -72,7 +72,7 @@ struct NumbersApart {
         apart = apart && is_apart(PyTuple_GET_ITEM(key.ptr(), position), numbers);
       }
     }
-    if (!apart) give_up_model(kCachedNumbers);
+    return apart;
   }
 
   py::object cache;
@@ -82,12 +82,11 @@ struct NumbersApart {
 
 // False if an earlier pass has passed numbers of another kind there.
 bool owe(const NumbersApart& check) {
-  for (const std::function<void()>& owed : current_run().owed_checks) {
-    const auto* const earlier = owed.target<NumbersApart>();
-    if (earlier != nullptr && earlier->cache.is(check.cache) && earlier->position == check.position)
+  for (const NumbersApart* earlier : current_run().assumptions.checks<NumbersApart>()) {
+    if (earlier->cache.is(check.cache) && earlier->position == check.position)
       return earlier->numbers == check.numbers;
   }
-  current_run().owed_checks.emplace_back(check);
+  current_run().assumptions.add(kCachedNumbers, check);
   return true;
 }
 
