@@ -5,7 +5,7 @@
 // only passed on are known, and can be changed wherever their copies have got to.
 #pragma once
 
-#include "transform/lazy/results.h"
+#include "plan/lazy/results.h"
 
 namespace chunkwise {
 

@@ -9,7 +9,7 @@
 #include "base/size_cap.h"
 #include "collections/hot/ending.h"
 #include "collections/hot/workspace.h"
-#include "transform/groups/growth.h"
+#include "plan/groups/growth.h"
 
 namespace chunkwise {
 namespace {

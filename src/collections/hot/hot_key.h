@@ -2,7 +2,7 @@
 // state from piece to piece, or whose state is a fold that forecasts may not find. docs/groups.md
 // has the argument.
 //
-// The key's part of the loop is planned as a loop of its own (transform/groups/excerpts.h), and
+// The key's part of the loop is planned as a loop of its own (plan/groups/excerpts.h), and
 // comes to ordinary links of the pass. It changes none of the job's objects, so wherever it cannot
 // go on, a lane can. For the driver's thread only.
 #pragma once

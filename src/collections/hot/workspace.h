@@ -6,8 +6,8 @@
 #include "collections/hot/hot_key.h"
 #include "frontend/scoped.h"
 #include "pass/stream_context.h"
+#include "plan/groups/excerpts.h"
 #include "runtime/collector.h"
-#include "transform/groups/excerpts.h"
 
 namespace chunkwise {
 

@@ -1,11 +1,11 @@
 // Only one place can work out the order of a large set. So a loop whose turns commute
-// (transform/lazy/commuting.h) goes through the members as they lie, and the order of what it fills
+// (plan/lazy/commuting.h) goes through the members as they lie, and the order of what it fills
 // is never computed. If the job turns out to need that, it starts again. For the driver's thread
 // only.
 #pragma once
 
 #include "collections/held/held_loop.h"
-#include "transform/lazy/commuting.h"
+#include "plan/lazy/commuting.h"
 
 namespace chunkwise {
 

@@ -13,8 +13,8 @@
 #include "frontend/uses/liveness.h"
 #include "pass/outlets.h"
 #include "plan/classify/cell_writer.h"
+#include "plan/lazy/restrict.h"
 #include "plan/route/logs.h"
-#include "transform/lazy/restrict.h"
 
 namespace chunkwise {
 namespace {

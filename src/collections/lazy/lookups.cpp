@@ -8,7 +8,7 @@
 #include "base/size_cap.h"
 #include "cpython/scalars.h"
 #include "pass/outlets.h"
-#include "transform/lazy/restrict.h"
+#include "plan/lazy/restrict.h"
 
 namespace chunkwise {
 namespace {

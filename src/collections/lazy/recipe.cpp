@@ -11,7 +11,7 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "pass/outlets.h"
-#include "transform/lazy/restrict.h"
+#include "plan/lazy/restrict.h"
 
 namespace chunkwise {
 namespace {

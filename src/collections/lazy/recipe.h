@@ -10,7 +10,7 @@
 #include "frontend/lower/inputs.h"
 #include "pass/stream_context.h"
 #include "plan/choice.h"
-#include "transform/lazy/results.h"
+#include "plan/lazy/results.h"
 
 namespace chunkwise {
 

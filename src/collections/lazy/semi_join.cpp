@@ -8,7 +8,7 @@
 #include "collections/plan_cache.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
-#include "transform/lazy/restrict.h"
+#include "plan/lazy/restrict.h"
 
 namespace chunkwise {
 namespace {

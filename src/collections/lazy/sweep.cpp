@@ -5,7 +5,7 @@
 #include "base/probe.h"
 #include "collections/loop_runner.h"
 #include "frontend/remote/stand_in.h"
-#include "transform/lazy/fusion.h"
+#include "plan/lazy/fusion.h"
 
 namespace chunkwise {
 namespace {

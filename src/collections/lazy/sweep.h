@@ -1,5 +1,5 @@
 // A *sweep* is a loop over a lazy collection that runs as one pass over the table, fused with the
-// recipe (transform/lazy/fusion.h). If anything stands in the way, the collection is built and the
+// recipe (plan/lazy/fusion.h). If anything stands in the way, the collection is built and the
 // loop goes through that. For the driver's thread only.
 #pragma once
 

@@ -7,7 +7,7 @@
 #include "frontend/hooks/questions.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/source/scopes.h"
-#include "transform/lazy/results.h"
+#include "plan/lazy/results.h"
 #include "transform/survey.h"
 
 namespace chunkwise {

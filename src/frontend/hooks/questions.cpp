@@ -6,7 +6,7 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
-#include "transform/lazy/results.h"
+#include "plan/lazy/results.h"
 #include "transform/survey.h"
 
 namespace chunkwise {

@@ -8,13 +8,13 @@
 #include "base/optimisation.h"
 #include "plan/classify/carry.h"
 #include "plan/classify/cell_writer.h"
+#include "plan/groups/closing.h"
+#include "plan/groups/entries.h"
+#include "plan/groups/growth.h"
 #include "plan/route/sides.h"
 #include "plan/route/stages.h"
 #include "plan/route/unordered_folds.h"
 #include "plan/write/assemble.h"
-#include "transform/groups/closing.h"
-#include "transform/groups/entries.h"
-#include "transform/groups/growth.h"
 #include "transform/normalize/simplify.h"
 
 namespace chunkwise::analysis {

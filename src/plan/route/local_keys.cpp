@@ -5,11 +5,11 @@
 #include "base/leading_hash.h"
 #include "base/optimisation.h"
 #include "plan/classify/cell_writer.h"
+#include "plan/groups/growth.h"
 #include "plan/route/prefetch.h"
 #include "plan/route/stages.h"
 #include "plan/write/assemble.h"
 #include "program/compare.h"
-#include "transform/groups/growth.h"
 #include "transform/normalize/simplify.h"
 
 namespace chunkwise {

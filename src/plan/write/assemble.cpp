@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
+#include "plan/groups/closing.h"
+#include "plan/groups/growth.h"
 #include "plan/route/sides.h"
 #include "plan/write/lengths.h"
 #include "program/operations.h"
 #include "program/set_order.h"
-#include "transform/groups/closing.h"
-#include "transform/groups/growth.h"
 #include "transform/normalize/normalize.h"
 #include "transform/normalize/simplify.h"
 

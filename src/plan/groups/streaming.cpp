@@ -1,14 +1,14 @@
-#include "transform/groups/streaming.h"
+#include "plan/groups/streaming.h"
 
 #include <algorithm>
 #include <ranges>
 
 #include "analysis/liveness.h"
 #include "plan/classify/keyed.h"
+#include "plan/groups/closing.h"
+#include "plan/groups/copier.h"
+#include "plan/groups/group_uses.h"
 #include "program/operations.h"
-#include "transform/groups/closing.h"
-#include "transform/groups/copier.h"
-#include "transform/groups/group_uses.h"
 #include "transform/normalize/normalize.h"
 
 namespace chunkwise::analysis {

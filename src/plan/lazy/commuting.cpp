@@ -1,12 +1,12 @@
-#include "transform/lazy/commuting.h"
+#include "plan/lazy/commuting.h"
 
 #include <algorithm>
 
 #include "plan/classify/cell_writer.h"
+#include "plan/lazy/results.h"
 #include "plan/route/logs.h"
 #include "plan/route/sides.h"
 #include "program/sort_key.h"
-#include "transform/lazy/results.h"
 
 namespace chunkwise {
 namespace {

@@ -2,7 +2,7 @@
 // none unless the part is shown to stand by itself.
 #pragma once
 
-#include "transform/lazy/results.h"
+#include "plan/lazy/results.h"
 
 namespace chunkwise {
 

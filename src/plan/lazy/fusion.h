@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "transform/lazy/results.h"
+#include "plan/lazy/results.h"
 
 namespace chunkwise {
 

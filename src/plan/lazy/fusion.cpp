@@ -1,11 +1,11 @@
-#include "transform/lazy/fusion.h"
+#include "plan/lazy/fusion.h"
 
 #include <algorithm>
 
 #include "plan/classify/cell_writer.h"
+#include "plan/lazy/restrict.h"
 #include "program/op_traits.h"
 #include "program/operations.h"
-#include "transform/lazy/restrict.h"
 #include "transform/survey.h"
 
 namespace chunkwise {

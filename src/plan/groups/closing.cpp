@@ -1,11 +1,11 @@
-#include "transform/groups/closing.h"
+#include "plan/groups/closing.h"
 
 #include <algorithm>
 
 #include "analysis/liveness.h"
 #include "plan/classify/keyed.h"
+#include "plan/groups/copier.h"
 #include "program/operations.h"
-#include "transform/groups/copier.h"
 
 namespace chunkwise::analysis {
 namespace {

@@ -1,13 +1,13 @@
-#include "transform/groups/entries.h"
+#include "plan/groups/entries.h"
 
 #include <algorithm>
 
 #include "plan/classify/cell_writer.h"
 #include "plan/classify/keyed.h"
+#include "plan/groups/closing.h"
+#include "plan/groups/copier.h"
+#include "plan/lazy/results.h"
 #include "program/operations.h"
-#include "transform/groups/closing.h"
-#include "transform/groups/copier.h"
-#include "transform/lazy/results.h"
 
 namespace chunkwise::analysis {
 namespace {

@@ -1,4 +1,4 @@
-#include "transform/groups/group_uses.h"
+#include "plan/groups/group_uses.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "transform/groups/members.h"
+#include "plan/groups/members.h"
 
 #include <algorithm>
 #include <map>
@@ -6,8 +6,8 @@
 #include "base/optimisation.h"
 #include "plan/classify/cell_writer.h"
 #include "plan/classify/keyed.h"
+#include "plan/groups/closing.h"
 #include "program/operations.h"
-#include "transform/groups/closing.h"
 
 namespace chunkwise::analysis {
 namespace {

@@ -1,4 +1,4 @@
-#include "transform/lazy/results.h"
+#include "plan/lazy/results.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "transform/lazy/restrict.h"
+#include "plan/lazy/restrict.h"
 
 #include <algorithm>
 #include <map>

@@ -1,4 +1,4 @@
-#include "transform/groups/growth.h"
+#include "plan/groups/growth.h"
 
 #include <algorithm>
 #include <map>

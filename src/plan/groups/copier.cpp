@@ -1,4 +1,4 @@
-#include "transform/groups/copier.h"
+#include "plan/groups/copier.h"
 
 #include <algorithm>
 

@@ -1,14 +1,14 @@
-#include "transform/groups/excerpts.h"
+#include "plan/groups/excerpts.h"
 
 #include <algorithm>
 #include <numeric>
 
 #include "analysis/edit.h"
 #include "plan/classify/sharing.h"
+#include "plan/groups/growth.h"
 #include "plan/route/logs.h"
 #include "plan/route/sides.h"
 #include "plan/write/assemble.h"
-#include "transform/groups/growth.h"
 #include "transform/survey.h"
 
 namespace chunkwise {

@@ -1,4 +1,4 @@
-#include "transform/groups/batches.h"
+#include "plan/groups/batches.h"
 
 #include <fmt/format.h>
 
