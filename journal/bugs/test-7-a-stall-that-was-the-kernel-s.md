@@ -49,4 +49,4 @@ The second test has real turns of 20 to 27 ms on a busy machine: planning lanes 
 | change | effect on the measure |
 |---|---|
 | the main thread's copies of 64 KiB or more count for at most 4 ns a byte | the price that socket calls have. A healthy machine takes 0.6, so nothing is left out there. A copy of 13 MiB in one turn can still fail a test |
-| in a turn of over 25 ms, kernel time beyond 16 µs for each page fault is left out, up to 80 µs a fault | looser for a turn that has both many faults and slow system calls. No test forces such faults |
+| in a turn of over 25 ms, kernel time beyond 16 µs for each page fault is left out, up to 80 µs a fault | **removed** (it was f27ead0f). An independent tester (a model) showed that it cannot tell a slow fault from a slow call: 100 ms of calls with 4 MiB of fresh memory counted as 25. It found the price of copies as strict as before |

@@ -9,7 +9,7 @@
 //
 // A virtual machine gives its free memory back to the host, and the thread that next touches it is
 // charged for the host's work. So the main thread's large copies count for at most what their bytes
-// could cost, too, and so do the page faults of a long turn. Everything else counts in full.
+// could cost, too. Everything else counts in full.
 #include <dlfcn.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -35,8 +35,6 @@ constexpr int64_t kMostInSoftInterrupts = 50'000'000;  // The most that was trac
 constexpr int64_t kLongTurn = 25'000'000;
 constexpr int64_t kBetweenCounts = 50'000'000;
 constexpr size_t kLargeCopyBytes = 64 << 10;
-constexpr int64_t kMostPerFault = kMostPerByte * 4096;
-constexpr int64_t kMostLeftOutPerFault = 80'000;  // The most that was traced.
 
 [[gnu::tls_model("initial-exec")]] thread_local int64_t not_its_own = 0;
 [[gnu::tls_model("initial-exec")]] thread_local bool is_measured = false;
@@ -61,16 +59,11 @@ int64_t thread_time() {
   return read_clock(CLOCK_THREAD_CPUTIME_ID);
 }
 
-struct KernelWork {
-  int64_t time;  // With the soft interrupts that the thread was charged for.
-  int64_t faults;
-};
-
-KernelWork kernel_work() {
+// With the soft interrupts that the thread was charged for.
+int64_t time_in_kernel() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
-  return {(usage.ru_stime.tv_sec * kNanosecondsPerSecond) + (usage.ru_stime.tv_usec * 1000),
-          usage.ru_minflt};
+  return (usage.ru_stime.tv_sec * kNanosecondsPerSecond) + (usage.ru_stime.tv_usec * 1000);
 }
 
 // By core. It is empty if the process has no descriptor left.
@@ -88,37 +81,23 @@ std::map<int, int64_t> time_in_soft_interrupts() {
   return times;
 }
 
-void excuse_faults(int64_t turn) {
-  static KernelWork before{};
-  static int64_t excused_before = 0;
-  const KernelWork now = kernel_work();
-  const int64_t faults = now.faults - before.faults;
-  const int64_t in_kernel = now.time - before.time - (not_its_own - excused_before);
-  const int64_t beyond = std::min(in_kernel - (kMostPerFault * faults), turn - kLongTurn);
-  not_its_own +=
-      std::clamp<int64_t>(beyond, 0, std::min(kMostLeftOutPerFault * faults, kMostLeftOut));
-  before = now;
-  excused_before = not_its_own;
-}
-
 // For the main thread, each time that it reads its clock.
-void excuse_turn() {
+void excuse_soft_interrupts() {
   static auto& counted = *new std::map<int, int64_t>;
   static int64_t counted_at = 0;
   static int64_t counted_in_kernel = 0;
   static int64_t last_reading = 0;
-  excuse_faults(thread_time() - not_its_own - last_reading);
   const int64_t turn = thread_time() - not_its_own - last_reading;
   if (turn > kLongTurn || read_clock(CLOCK_MONOTONIC) - counted_at > kBetweenCounts) {
     std::map<int, int64_t> now = time_in_soft_interrupts();
     if (const int core = sched_getcpu();
         turn > kLongTurn && counted.contains(core) && now.contains(core)) {
-      const int64_t most = std::min(
-          {turn - kLongTurn, kernel_work().time - counted_in_kernel, kMostInSoftInterrupts});
+      const int64_t most =
+          std::min({turn - kLongTurn, time_in_kernel() - counted_in_kernel, kMostInSoftInterrupts});
       not_its_own += std::clamp<int64_t>(now[core] - counted[core], 0, most);
     }
     counted = std::move(now);
-    counted_in_kernel = kernel_work().time;
+    counted_in_kernel = time_in_kernel();
     counted_at = read_clock(CLOCK_MONOTONIC);
   }
   last_reading = thread_time() - not_its_own;
@@ -157,7 +136,7 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock != CLOCK_THREAD_CPUTIME_ID) return read_clock(clock, time);
   static thread_local const bool is_main = gettid() == getpid();
   is_measured = is_main;
-  if (is_main) excuse_turn();
+  if (is_main) excuse_soft_interrupts();
   const int64_t own = thread_time() - not_its_own;
   *time = {own / kNanosecondsPerSecond, own % kNanosecondsPerSecond};
   return 0;
