@@ -1,5 +1,9 @@
 #include "jobs/cell_catalog.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <ranges>
+
 #include "jobs/outline.h"
 
 namespace chunkwise::jobs {
@@ -22,7 +26,7 @@ constexpr double kStepsPerNode = 64;
 constexpr double kLeastStepsPerRange = 8;
 // A catalog of this many is built in another turn of the event loop than the plan that needs it.
 constexpr size_t kManyRanges = 1000;
-constexpr size_t kRangesForAnotherThread = 20'000;
+constexpr size_t kRangesForAnotherThread = 4000;
 // While ranges move, the layout changes many times a second. A catalog is kept for about fifty
 // times as long as it takes to build.
 constexpr size_t kRangesWorthKeeping = 256;
@@ -199,18 +203,20 @@ std::vector<catalog::Chunk> CellCatalog::chunks() {
   std::vector<catalog::Chunk> chunks;
   double total = 0;
   size_t most = 0;
-  std::set<NodeId> nodes;
-  for (const auto& [id, known] : known_) {
-    most += known.outline.size() > 1 ? 1 + known.outline.size() : 1;
-    total += cost_of(known.outline);
-    for (const Holder& holder : context_.view.layout().range(id)->holders) {
-      nodes.insert(holder.node);
+  absl::flat_hash_set<uint64_t> nodes;
+  std::vector<std::pair<const Range&, const Outline&>> ranges;
+  ranges.reserve(order_.size());
+  for (const RangeId id : order_ | std::views::keys) {
+    const auto& [range, outline] =
+        ranges.emplace_back(*context_.view.layout().range(id), known_[id].outline);
+    most += outline.size() > 1 ? 1 + outline.size() : 1;
+    total += cost_of(outline);
+    for (const Holder& holder : range.holders) {
+      nodes.insert(holder.node.value);
     }
   }
   chunks.reserve(most);
-  for (const auto& [id, version] : order_) {
-    const Range& range = *context_.view.layout().range(id);
-    const Outline& outline = known_[id].outline;
+  for (const auto& [range, outline] : ranges) {
     catalog::Chunk chunk{catalog::ChunkSize::kRange, range.keys,
                          outline.empty() ? kCostOfUnknownRange : cost_of(outline),
                          holders_of(range)};

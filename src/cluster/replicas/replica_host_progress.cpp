@@ -1,5 +1,6 @@
 // Finding the replicas in use, applying deliveries to them, and reporting how far they have come.
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "cluster/replicas/replica_host.h"
 
@@ -139,7 +140,7 @@ ReplicaHost::Position ReplicaHost::lagging(
 void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
                         const std::map<TableId, std::vector<Change>>& changes,
                         std::span<const Gap> gaps) {
-  absl::flat_hash_map<const Replica*, std::vector<Change>> dealt;
+  absl::flat_hash_map<const Replica*, absl::InlinedVector<Change, 1>> dealt;
   for (const auto& [table, all] : changes) {
     for (const Change& change : all) {
       for (const ReplicaPtr& replica : touched_by(table, change)) {
@@ -174,7 +175,8 @@ void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
         !replica.damaged()) {
       const auto stop = stops.find(&replica);
       const Epoch reached = stop == stops.end() ? through : stop->second;
-      const std::vector<Change>& own = dealt[&replica];
+      std::span<const Change> own;
+      if (const auto found = dealt.find(&replica); found != dealt.end()) own = found->second;
       replica.apply(after, reached,
                     {own.begin(), std::ranges::upper_bound(own, reached, {}, &Change::epoch)});
     }
