@@ -451,7 +451,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-1021: Members that a stream ignored were stored after all](hole-1021-ignored-members-were-stored.md)
 - [hole-1022: A stream's password outlived it in the commit log's file](hole-1022-a-password-outlived-its-stream.md)
 - [hole-1023: A token outlives the one that made it (open)](hole-1023-a-token-outlives-the-one-that-made-it.md)
-- [hole-1024: A scan of a whole table leaves no audit event (open)](hole-1024-scans-are-not-audited.md)
+- [hole-1024: A scan of a whole table leaves no audit event](hole-1024-scans-are-not-audited.md)
 - [hole-1140: A reject that was deleted and purged was written again](hole-1140-an-erased-reject-came-back.md)
 - [wrong-1181: A node served while it had files that had missed a purge](wrong-1181-files-that-missed-a-purge.md)
 
@@ -814,4 +814,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-883: A local dataclass is refused for an attribute that its class would make again](promise-883-a-function-in-a-local-dataclass.md)
 - [promise-910: Overlapping views that `__getstate__` makes are refused](promise-910-views-that-pickling-makes.md)
 - [promise-911: Two threads that sent overlapping views could get a `RuntimeError`](promise-911-two-threads-packing-views.md)
-- [promise-1041: SIGHUP ends a node (open)](promise-1041-a-hangup-ends-a-node.md)
+- [promise-1041: SIGHUP ends a node](promise-1041-a-hangup-ends-a-node.md)

@@ -6,6 +6,14 @@ Found by an independent tester (a model).
 
 **Cause.** By design, scans are only counted in the metrics, which name no user or table.
 
-**Fix.** Open, and none was tried.
+**Fix.** Reads that are alike share an event, whose later steps replace its earlier ones, as a change's do. Failed sign-ins use the same tallies.
 
-**Test.** `test_a_scan_of_a_whole_table_is_audited` in `tests/system/test_open_issues.py` is an expected failure.
+| option | why not |
+|---|---|
+| an event for each read | a client's 10,000 gets a second would be 2 MB a second, on three disks |
+| one event when its minute ends | a node that is killed would have handed out a table with no trace |
+| a step every second | 60 lines a minute for each reader on each node, where doubling gives at most 8 |
+
+The figures are by arithmetic. A read that fails is not counted, as it gave nothing out, unless it was denied. A job's event still has no address.
+
+**Test.** `test_reads_and_failed_sign_ins_are_summed_and_outlive_a_stop` replaces the expected failure.

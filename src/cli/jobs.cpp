@@ -66,6 +66,10 @@ void print_audit(const Target& target, const ListOptions& options) {
     if (event.contains("saved_to")) {
       event["table"] = fmt::format("{} to {}", text_of(event["table"]), text_of(event["saved_to"]));
     }
+    if (event.contains("requests")) {
+      event["body"] = fmt::format("from {}: {} requests, {} bytes", text_of(event["address"]),
+                                  text_of(event["requests"]), text_of(event["bytes"]));
+    }
     event["what"] =
         is_job ? fmt::format("{} {} {} {:.200}", text_of(event["action"]), text_of(event["id"]),
                              text_of(event["function"]), text_of(event["parameters"]))

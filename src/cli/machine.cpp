@@ -90,11 +90,12 @@ class Supervisor {
       children_.push_back({std::move(node)});
     }
     sigemptyset(&signals_);
-    for (const int signal : {SIGTERM, SIGINT, SIGCHLD}) {
+    for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGCHLD}) {
       sigaddset(&signals_, signal);
     }
     std::signal(SIGCHLD, SIG_DFL);
     sigprocmask(SIG_BLOCK, &signals_, &first_mask_);
+    std::signal(SIGHUP, SIG_IGN);  // For a node that is starting. Here it is blocked, and so comes.
   }
 
   void run() {
@@ -104,6 +105,7 @@ class Supervisor {
       }
       const int signal = wait_for_signal();
       if (signal == SIGTERM || signal == SIGINT) break;
+      if (signal == SIGHUP) signal_all(SIGHUP);
     }
     signal_all(SIGTERM);
     signal_all(SIGCONT);

@@ -196,7 +196,7 @@ Task<std::vector<Vital>> read_vitals(ApiContext& context) {
   const RpcStatistics& rpc = context.env.rpc().statistics();
   const std::set<NodeId>& down = context.inquirer.down_nodes();
   const StreamService::Totals streams = context.streams.totals();
-  co_return std::vector<Vital>{
+  std::vector<Vital> vitals{
       {"joined", context.joined && view.self() ? 1 : 0, "1 if this node has joined its cluster."},
       {"log_leader", context.store.member().is_leader() ? 1 : 0,
        "1 if this node leads the commit log."},
@@ -235,6 +235,11 @@ Task<std::vector<Vital>> read_vitals(ApiContext& context) {
       {"peer_connections", context.env.peer_connections(), "Open connections to other nodes."},
       {"peer_sent_bytes_total", rpc.bytes_sent, "Bytes sent to other nodes."},
       {"peer_received_bytes_total", rpc.bytes_received, "Bytes received from other nodes."}};
+  if (const std::optional<Tls>& tls = context.env.credentials().tls()) {
+    vitals.emplace_back("certificate_seconds_left", tls->time_left().count(),
+                        "Until this node's certificate, or one that vouches for it, expires.");
+  }
+  co_return vitals;
 }
 
 Task<Json> measure_progress(ApiContext& context, JobProgress progress) {

@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "balance/balancer.h"
 #include "base/checksum.h"
 #include "cluster/expirer.h"
 #include "io/host.h"
 #include "io/real/machine_id.h"
+#include "server/certificate_watch.h"
 #include "server/founding_record.h"
 #include "server/http/api_server.h"
 #include "server/logging.h"
@@ -166,6 +169,7 @@ class Node {
 
 // Nothing is torn down: a node must survive a crash anyway, so every stop takes that one path.
 void run_node(const NodeOptions& options) {
+  std::signal(SIGHUP, SIG_IGN);  // Until the watch takes it.
   ServerSettings settings = ServerSettings::from(options.settings);
   ClusterSettings& cluster = settings.store.cluster;
   if (cluster.machine.empty()) cluster.machine = machine_id(options.address);
@@ -183,6 +187,7 @@ void run_node(const NodeOptions& options) {
   spdlog::info("starting at {} in {}, with {} MiB of memory", options.address,
                options.folder.string(), settings.node_memory_bytes >> 20);
   const Scheduler::Scope scope(env);
+  const CertificateWatch certificate(env);
   if (options.seeds == std::vector{options.address}) {
     spdlog::warn(
         "this node's only seed is itself, so after a reboot it may wait for an operator. Give it "

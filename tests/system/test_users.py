@@ -173,7 +173,7 @@ def test_users_and_the_record_survive_a_restart(start_cluster):
     cluster.up()
     assert theirs.get(5) == {"n": 5}
     events = json.loads(cluster.command("audit", "--user", "ann", "--json").stdout)
-    denied, job = less_running(events)
+    denied, job = less_running([event for event in events if "requests" not in event])
     assert (denied["action"], denied["status"]) == ("POST /v1/tables/numbers/write", 403)
     assert (job["table"], job["state"]) == ("numbers", "done") and "31" in job["parameters"]
     assert "def total(records)" in cluster.command("audit", "--source", job["source"]).stdout

@@ -14,6 +14,8 @@ namespace chunkwise {
 namespace {
 
 constexpr int kValidDays = 3650;
+// Go's TLS, and so Prometheus, takes 64 KiB for it and its authority's. OpenSSL takes 100.
+constexpr int kMostCertificateBytes = 60 << 10;
 
 template <class T, auto kFree>
 using Owned = std::unique_ptr<T, decltype([](T* pointer) { kFree(pointer); })>;
@@ -151,6 +153,12 @@ void Credentials::certify(const Path& folder, const std::vector<std::string>& ho
                                {NID_ext_key_usage, "serverAuth,clientAuth"},
                                {NID_subject_alt_name, alternative_names(all_hosts)}},
                               &authority);
+  if (const int bytes = i2d_X509(node.certificate.get(), nullptr); bytes > kMostCertificateBytes) {
+    throw Error(ErrorCode::kInvalidInput,
+                "a certificate for these {} hosts would have {} KiB, and clients accept {}; name a "
+                "whole domain, as in --host '*.db.example.com'",
+                all_hosts.size(), bytes >> 10, kMostCertificateBytes >> 10);
+  }
   write_pem(folder / "node.pem", node.certificate.get(), node.key.get());
 }
 

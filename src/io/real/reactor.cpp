@@ -17,7 +17,7 @@ Duration thread_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-Task<> wait_for(std::unique_ptr<asio::signal_set> signals) {
+Task<> wait_for(std::shared_ptr<asio::signal_set> signals) {
   Promise<> raised;
   const Future<> future = raised.future();
   signals->async_wait(
@@ -97,7 +97,15 @@ Task<> Reactor::wait(int descriptor, Readiness readiness) {
 }
 
 Task<> Reactor::wait_for_stop_signal() {
-  return wait_for(std::make_unique<asio::signal_set>(impl_->context, SIGTERM, SIGINT));
+  return wait_for(std::make_shared<asio::signal_set>(impl_->context, SIGTERM, SIGINT));
+}
+
+Task<> Reactor::on_each_hangup(std::function<void()> action) {
+  const auto signals = std::make_shared<asio::signal_set>(impl_->context, SIGHUP);
+  while (true) {
+    co_await wait_for(signals);
+    action();
+  }
 }
 
 }  // namespace chunkwise

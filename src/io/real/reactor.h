@@ -27,6 +27,8 @@ class Reactor {
 
   // Takes over SIGTERM and SIGINT at once, and until the task is destroyed. It ends at the first.
   Task<> wait_for_stop_signal();
+  // Calls `action` at each SIGHUP, for ever.
+  Task<> on_each_hangup(std::function<void()> action);
 
   // The most processor time that the thread has spent between two looks at its sockets and timers.
   // Time in which it waited for a core does not count. It may be a millisecond too high.

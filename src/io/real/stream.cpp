@@ -138,6 +138,29 @@ HostAndPort HostAndPort::parse(const Address& address) {
 struct Tls::Impl {
   asio::ssl::context context{asio::ssl::context::tlsv13};
   bool is_node = false;
+  std::filesystem::path authority;
+  std::filesystem::path identity;
+  std::time_t end = 0;
+  int verdict = X509_V_OK;  // That others will give on the identity.
+
+  void check_identity() {
+    SSL_CTX* const own = context.native_handle();
+    STACK_OF(X509)* intermediates = nullptr;
+    SSL_CTX_get0_chain_certs(own, &intermediates);
+    const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(),
+                                                                           X509_STORE_CTX_free);
+    CW_CHECK(X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(own),
+                                 SSL_CTX_get0_certificate(own), intermediates) == 1);
+    X509_verify_cert(check.get());
+    verdict = X509_STORE_CTX_get_error(check.get());
+    STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(check.get());
+    end = std::numeric_limits<std::time_t>::max();
+    for (int i = 0; i < sk_X509_num(chain); ++i) {
+      std::tm parts{};
+      ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &parts);
+      end = std::min(end, timegm(&parts));
+    }
+  }
 };
 
 Tls::Tls(const std::filesystem::path& authority, const std::filesystem::path& identity)
@@ -157,6 +180,22 @@ Tls::Tls(const std::filesystem::path& authority, const std::filesystem::path& id
   SSL_CTX_set_num_tickets(context.native_handle(), 0);
   SSL_CTX_set_mode(context.native_handle(), SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
+  impl_->authority = authority;
+  impl_->identity = identity;
+  impl_->check_identity();
+}
+
+void Tls::reload() {
+  const Tls fresh(impl_->authority, impl_->identity);
+  if (fresh.impl_->verdict != X509_V_OK) {
+    throw Error(ErrorCode::kInvalidInput, "{} does not pass under {}: {}", impl_->identity.string(),
+                impl_->authority.string(), X509_verify_cert_error_string(fresh.impl_->verdict));
+  }
+  *impl_ = std::move(*fresh.impl_);
+}
+
+std::chrono::seconds Tls::time_left() const {
+  return std::chrono::seconds(impl_->end - std::time(nullptr));
 }
 
 struct Stream::Impl : std::enable_shared_from_this<Impl> {
@@ -278,6 +317,12 @@ Task<> Stream::accept_tls(Tls tls) {
 bool Stream::peer_is_certified() const {
   return impl_->secure && SSL_get0_peer_certificate(impl_->secure->native_handle()) != nullptr &&
          SSL_get_verify_result(impl_->secure->native_handle()) == X509_V_OK;
+}
+
+std::string Stream::peer_host() const {
+  Code failure;
+  const tcp::endpoint peer = impl_->socket.remote_endpoint(failure);
+  return failure ? "" : peer.address().to_string();
 }
 
 void Stream::give_up_when_unacknowledged() {

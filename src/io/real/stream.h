@@ -27,6 +27,12 @@ class Tls {
   // Throws kInvalidInput. A client that is not a node has no `identity`, a certificate and its key.
   explicit Tls(const std::filesystem::path& authority, const std::filesystem::path& identity = {});
 
+  // Reads a node's files again, for this and all its copies. Open connections go on. Throws
+  // kInvalidInput and changes nothing if they are unusable, have expired or do not belong together.
+  void reload();
+  // Until a node's certificate, or one that vouches for it, expires. Negative after that.
+  std::chrono::seconds time_left() const;
+
  private:
   friend class Stream;
   struct Impl;
@@ -53,6 +59,8 @@ class Stream {
   Task<> accept_tls(Tls tls);
   // Whether the other side has shown a certificate of the authority.
   bool peer_is_certified() const;
+  // The other side's IP address. Empty if it has gone.
+  std::string peer_host() const;
   // Fails the connection when the other side has taken nothing of what was sent for some seconds.
   void give_up_when_unacknowledged();
   Flow flow() const;

@@ -51,6 +51,8 @@ class HttpConnection {
   explicit HttpConnection(Stream stream);
   ~HttpConnection();
 
+  const Stream& stream() const { return stream_; }
+
   // The server's side. A body is read apart from its head, so that it can be refused unread.
   Task<HttpRequest> read_head();
   // Whether read_head has received anything.

@@ -12,6 +12,8 @@ namespace chunkwise {
 inline constexpr Duration kAccessLease = 1s;
 // The holder of the cluster's own token. It is not in the log, so it works without a leader.
 inline constexpr std::string_view kRootUser = "admin";
+// A token's id is the start of its digest.
+inline constexpr size_t kTokenIdDigits = 12;
 
 class Access {
  public:

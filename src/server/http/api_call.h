@@ -2,6 +2,7 @@
 // kInvalidInput. For the node's thread only.
 #pragma once
 
+#include "server/audit/audit_tallies.h"
 #include "server/backup/transfers.h"
 #include "server/findings.h"
 #include "server/http/client_pool.h"
@@ -28,6 +29,7 @@ struct ApiContext {
   ClientPool clients{env, settings.io.max_client_connections, settings.request_memory_bytes};
   Metrics metrics{env, jobs.usage()};
   AuditLog audit{env, store.view(), folder, settings.audit_bytes};
+  AuditTallies tallies{env, audit};
   MissedPurges missed_purges{env, store, settings.store.cluster, [this](Inquiry inquiry) {
                                return inquirer.ask_all(std::move(inquiry));
                              }};
@@ -159,6 +161,7 @@ class ApiCall {
   HttpRequest request;
   const std::string subject;  // What the path names: a table, a user or a job.
   std::string user;
+  std::string address;  // The client's, without its port.
   Right right = Right::kAdmin;
   Bytes audited_body;
   std::string audited_table;     // If the path does not name it.

@@ -94,13 +94,23 @@ std::string body_for_audit(std::string_view body, Audit audit) {
   return fmt::format("{{{}}}", fmt::join(members, ",")).substr(0, kMostAuditedBodyBytes);
 }
 
-Json event_of(const ApiRoute& route, const ApiCall& call, unsigned status) {
+std::string action_of(const ApiRoute& route, const ApiCall& call) {
   const std::string& target = call.request.target;
+  return fmt::format("{} {}", route.method, target.substr(0, target.find('?')));
+}
+
+std::string token_id_of(const ApiCall& call) {
+  return call.token_digest().substr(0, kTokenIdDigits);
+}
+
+Json event_of(const ApiRoute& route, const ApiCall& call, unsigned status) {
   Json event = {{"user", call.user},
                 {"table", route.is_on_table() ? call.subject : call.audited_table},
-                {"action", fmt::format("{} {}", route.method, target.substr(0, target.find('?')))},
+                {"action", action_of(route, call)},
                 {"body", call.audited_body},
-                {"status", status}};
+                {"status", status},
+                {"address", call.address},
+                {"token_id", token_id_of(call)}};
   if (!call.audited_tables.empty()) event["tables"] = call.audited_tables;
   if (!call.audited_outcome.empty()) event.update(call.audited_outcome);
   return event;
@@ -119,6 +129,11 @@ ApiServer::ApiServer(RealEnv& env, StoreNode& store, JobService& jobs,
     context_.joined = true;
     spdlog::info("serving as node {}", context_.store.view().self());
   });
+}
+
+Task<> ApiServer::flush_audit() {
+  context_.tallies.close_all();
+  return context_.audit.flush();
 }
 
 Task<> ApiServer::serve_connection(Stream stream) {
@@ -168,6 +183,7 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
   ApiCall call(context_, connection, client, std::move(request), std::move(subject),
                fmt::format("{}{}", route->parameters, route->is_on_table() ? " id" : ""),
                route->timeout);
+  call.address = connection.stream().peer_host();
   HttpResponse response;
   std::optional<AuditLog::Request> audited;  // Jobs are recorded by their book.
   const auto record = [&](unsigned outcome) {
@@ -206,6 +222,14 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
   context_.metrics.count_request(route->path, response.status, context_.env.now() - started);
   if (was_admitted && (route->audit != Audit::kQuiet || response.status == 403))
     record(response.status);
+  if (route->reads_records() && !failure) {
+    context_.tallies.count(
+        {call.user, call.subject, action_of(*route, call), call.address, token_id_of(call)},
+        response.size());
+  } else if (!was_admitted && failure && failure->code() == ErrorCode::kDenied) {
+    context_.tallies.count(
+        {.action = "sign in", .address = call.address, .status = response.status}, 0);
+  }
   co_return response;
 }
 

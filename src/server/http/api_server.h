@@ -12,7 +12,7 @@ class ApiServer {
             const std::filesystem::path& folder);
 
   Task<> hand_over_jobs() { return context_.backups.hand_over(); }
-  Task<> flush_audit() { return context_.audit.flush(); }
+  Task<> flush_audit();
   bool may_read(const std::string& user, TableId table) const {
     return context_.access.right_on(user, table) >= Right::kRead;
   }

@@ -115,6 +115,12 @@ bool ApiRoute::hands_out_data() const {
          handler == routes::begin_backup || handler == routes::read_audit;
 }
 
+bool ApiRoute::reads_records() const {
+  constexpr std::array kReaders = {routes::get,         routes::scan,      routes::count,
+                                   routes::export_page, routes::list_cuts, routes::save_layer};
+  return std::ranges::count(kReaders, handler) > 0;
+}
+
 Right right_for(Need need) {
   return need == kRead ? Right::kRead : need == kWrite ? Right::kWrite : Right::kAdmin;
 }

@@ -38,6 +38,8 @@ struct ApiRoute {
 
   // Apart from jobs, which see to their own rights.
   bool hands_out_data() const;
+  // Those that the audit record sums.
+  bool reads_records() const;
   bool is_on_table() const { return path.starts_with("/v1/tables/"); }
 };
 

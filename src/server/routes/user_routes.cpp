@@ -6,7 +6,6 @@ namespace chunkwise::routes {
 namespace {
 
 constexpr size_t kTokenDigits = 48;
-constexpr size_t kTokenIdDigits = 12;
 constexpr size_t kMaxUserNameBytes = 64;
 constexpr size_t kMaxLabelBytes = 200;
 constexpr std::string_view kAllTables = "*";

@@ -1,0 +1,43 @@
+#include "server/certificate_watch.h"
+
+#include <spdlog/spdlog.h>
+
+namespace chunkwise {
+namespace {
+
+constexpr std::chrono::days kNotice{30};
+constexpr Duration kBetweenWarnings = 1h;
+constexpr std::string_view kRemedy =
+    "Renew node.pem and ca.pem, as with `chunkwise init`, and send the node SIGHUP";
+
+}  // namespace
+
+CertificateWatch::CertificateWatch(RealEnv& env) : tls_(env.credentials().tls()) {
+  tasks_.spawn(env.reactor().on_each_hangup([this] { reload(); }));
+  if (!tls_) return;
+  tasks_.spawn([this, &env]() -> Task<> {
+    for (; true; co_await env.sleep(kBetweenWarnings)) {
+      warn_of_end();
+    }
+  });
+}
+
+void CertificateWatch::reload() {
+  if (!tls_) return spdlog::info("SIGHUP has no effect, as this node has no certificate");
+  if (const Result<> loaded = capture([&] { tls_->reload(); }); !loaded) {
+    return spdlog::error("the node keeps the certificate that it had: {}", loaded.error().what());
+  }
+  spdlog::info("new connections use the certificates that are now on disk");
+  warn_of_end();
+}
+
+void CertificateWatch::warn_of_end() const {
+  const std::chrono::seconds left = tls_->time_left();
+  if (left <= 0s) {
+    spdlog::error("this node's certificate has expired, so nobody can connect. {}", kRemedy);
+  } else if (left < kNotice) {
+    spdlog::warn("this node's certificate expires in {} hours. {}", left / 1h, kRemedy);
+  }
+}
+
+}  // namespace chunkwise
