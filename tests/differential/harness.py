@@ -26,6 +26,7 @@ import subprocess
 import sys
 import textwrap
 import types
+import zlib
 
 import tables
 from canonical import canonical
@@ -39,6 +40,8 @@ NEWER_VERSION = f"3.{sys.version_info.minor}" if sys.version_info >= (3, 12) els
 ANSWER_SECONDS = 300
 NEVER_HELD = 10**9  # A threshold for holding that no test's state reaches.
 SWITCHED_OFF = os.environ.get("CHUNKWISE_WITHOUT", "").split(",")
+# Each engine, held and not, then gets one of a check's piece sizes in place of all.
+ONE_CUT_EACH = "CHUNKWISE_ONE_CUT_EACH" in os.environ
 # The probes of what a job must wait for, one after another.
 STEPS = ["a round was run", "a page was read", "the longest lane grew", "gathered a scratch table"]
 USUAL_CAPS = 2**63  # A `cap` that lowers none of the caps of size.
@@ -220,9 +223,14 @@ def check(
     parameters = {**(parameters or {}), **more}
     with job_module() as module:
         expected = reference(module, source, table, function, parameters)
-        for size in sorted(cuts or (1, 7, max(8, len(table.rows) // 5))):
-            for native, held in itertools.product((False, True), (True, False)):
+        sizes = sorted(cuts or (1, 7, max(8, len(table.rows) // 5)))
+        turn = zlib.crc32(source.encode())
+        for size in sizes:
+            for way, (native, held) in enumerate(itertools.product((False, True), (True, False))):
                 seed += not held
+                own_size = sizes[-1 if native and not held else (turn + way) % len(sizes)]
+                if ONE_CUT_EACH and size != own_size:
+                    continue
                 threshold = thresholds[(seed + size) % len(thresholds)] if held else NEVER_HELD
                 options = dict(native=native, piece_records=size, seed=seed, threshold=threshold)
                 run = split(source, table, function, parameters, **options)
