@@ -193,42 +193,6 @@ const Grammar kMathGrammar = {{'S',
                                  "math.pow(x + 1, W[2])"}}},
                               {'C', {0, {"W[0]", "W[1]", "0.0", "1e-17", "-3e8", "7"}}}};
 
-// The carry keeps the vector loops from deciding, so the body does.
-TEST(NativeFilter, TheBodyComparesBoundsBeforeItCallsLibm) {
-  const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
-  const size_t loops = wanted != nullptr ? std::stoul(wanted) : 48;
-  const std::array endings = {"a",
-                              "math.asin(min(1, math.sqrt(h))) + a",
-                              "math.asin(max(-1, min(math.sin(a) - h, 0.5)))",
-                              "math.atan2(math.sqrt(h), math.sqrt(1.01 - h))",
-                              "math.atan2(a, h - 0.2) if k % 3 else h",
-                              "a if h > 0.4 else k",
-                              "abs(h - a) / (h + 0.5)"};
-  const uint64_t before = probe_counts()["codegen.rough_path"];
-  for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
-    std::mt19937_64 random(seed);
-    const std::string score = expand(kMathGrammar, 'S', 1 + seed % 2, random);
-    const std::string limit =
-        seed % 4 == 0 ? "0.0" : fmt::format("score({}.5, {})", random() % 80, random() % 20);
-    const std::string body = fmt::format(
-        "    W = [-6.0, 0.8, -0.5]\n    def score(x, k):\n        a = {}\n"
-        "        h = math.sin(x / 9) ** 2 * math.cos(k / 40)\n        return {}\n"
-        "    LIMIT, n, total = {}, 0, 0.0\n    for t in txns:\n"
-        "        y = score(t.x, (t.k + n) % 20)\n        n += 1\n        flag = y {} LIMIT\n       "
-        " {}\n"
-        "    return n, total",
-        score, endings[seed % endings.size()], limit,
-        std::array{"<", "<=", ">", ">=", "==", "!="}[random() % 6],
-        std::array{"if flag: total += y", "n += flag",
-                   "if flag and y * n > 40: math.ulp(n, y)"}[random() % 3]);
-    SCOPED_TRACE(body);
-    TestLoop loop(body, table().schema);
-    loop.add_sink({.fold = Fold::kAll});
-    EnginePair(std::move(loop), table(), host_cpu_level()).compare_stretch();
-  }
-  EXPECT_GT(probe_counts()["codegen.rough_path"] - before, loops / 2);
-}
-
 TEST(NativeFilter, AnyCallOfLibmIsComparedWithALimit) {
   const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
   const size_t loops = wanted != nullptr ? std::stoul(wanted) : 80;

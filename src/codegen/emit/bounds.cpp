@@ -1,10 +1,9 @@
-// Even loose bounds show that a call cannot fail, so it is not made for a row that a later test
-// drops.
+// Cheap bounds on floats that come from libm, so that the filter can decide a comparison such as
+// "is this score below the threshold?" without calling exp or log. Even loose bounds show that a
+// call cannot fail, so it is not made for a row that a later test drops.
 //
 // Rounding is monotonic, so adding or multiplying the ends needs no margin. An end that is not
 // finite stays so through sums and products; any other use first puts such rows in doubt.
-#include "codegen/emit/bounds.h"
-
 #include <llvm/IR/IntrinsicInst.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 #include <numbers>
 
 #include "base/probe.h"
+#include "codegen/emit/lanes.h"
 #include "machine/helpers.h"
 
 namespace chunkwise::codegen {
@@ -49,15 +49,36 @@ constexpr Enclosure kEnclosures[] = {
 
 }  // namespace
 
-void Bounder::doubt_outside(llvm::CallInst& call, Bounds x, double first, double last) {
+Lanes::Bounds Lanes::bounds(Wire value) {
+  if (const Wire exact = widen(value)) return {exact, exact};
+  if (const auto known = bounded_.find(value); known != bounded_.end()) return known->second;
+  auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
+  if (instruction == nullptr || depth_ >= kMaxDepth) return {};
+  ++depth_;
+  const Bounds found = bound_instruction(*instruction);
+  --depth_;
+  return bounded_[value] = found.low != nullptr && found.high != nullptr ? found : Bounds();
+}
+
+Lanes::Bounds Lanes::finite_bounds(llvm::Instruction& user, unsigned operand) {
+  const Wire value = user.getOperand(operand);
+  const Bounds x = bounds(value);
+  if (!x.is_point() && known_finite_.insert(value).second) {
+    const Wire width = f_.CreateFSub(x.high, x.low);
+    doubt_unless(*llvm::cast<llvm::Instruction>(value), f_.CreateFCmpOLT(width, splat(INFINITY)));
+  }
+  return x;
+}
+
+void Lanes::doubt_outside(llvm::CallInst& call, Bounds x, double first, double last) {
   doubt_unless(
       call, f_.both(f_.CreateFCmpOGE(x.low, splat(first)), f_.CreateFCmpOLE(x.high, splat(last))));
 }
 
-Bounds Bounder::bound_logarithm(llvm::CallInst& call, Bounds x, double scale) {
+Lanes::Bounds Lanes::bound_logarithm(llvm::CallInst& call, Bounds x, double scale) {
   doubt_outside(call, x, 1e-300, kHuge);
   const auto estimate = [&](Wire value, double gap) {
-    const Wire upper = f_.CreateLShr(f_.CreateBitCast(value, words()), 32);
+    const Wire upper = f_.CreateLShr(f_.CreateBitCast(value, splat_word(0)->getType()), 32);
     const Wire narrow = f_.CreateTrunc(upper, upper->getType()->getWithNewBitWidth(32));
     const Wire scaled =
         f_.CreateFMul(f_.CreateSIToFP(narrow, value->getType()), splat(scale / kExponentUnit));
@@ -67,13 +88,13 @@ Bounds Bounder::bound_logarithm(llvm::CallInst& call, Bounds x, double scale) {
   return {estimate(x.low, -kSlack), estimate(x.high, kLogGap + kSlack)};
 }
 
-Bounds Bounder::bound_exponential(llvm::CallInst& call, Bounds x, double scale) {
+Lanes::Bounds Lanes::bound_exponential(llvm::CallInst& call, Bounds x, double scale) {
   doubt_outside(call, x, -690, 690);
   const auto estimate = [&](Wire value, double gap) {
     const Wire upper = f_.CreateFAdd(f_.CreateFMul(value, splat(scale * kExponentUnit)),
                                      splat((kExponentBias + gap) * kExponentUnit));
-    const Wire bits =
-        f_.CreateZExt(f_.CreateFPToSI(upper, words()->getWithNewBitWidth(32)), words());
+    llvm::Type* words = splat_word(0)->getType();
+    const Wire bits = f_.CreateZExt(f_.CreateFPToSI(upper, words->getWithNewBitWidth(32)), words);
     return f_.CreateBitCast(f_.CreateShl(bits, 32), value->getType());
   };
   known_finite_.insert(&call);
@@ -82,7 +103,7 @@ Bounds Bounder::bound_exponential(llvm::CallInst& call, Bounds x, double scale) 
 
 // A parabola through each half wave, once corrected, is within 0.0011 of the sine. Its slope is at
 // most one, so the argument's width adds no more than itself.
-Bounds Bounder::bound_wave(llvm::CallInst& call, Bounds x, double phase) {
+Lanes::Bounds Lanes::bound_wave(llvm::CallInst& call, Bounds x, double phase) {
   doubt_outside(call, x, -1e9, 1e9);
   const auto size = [&](Wire v) { return f_.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, v); };
   const auto line = [&](Wire v, double slope, double start) {
@@ -98,10 +119,9 @@ Bounds Bounder::bound_wave(llvm::CallInst& call, Bounds x, double phase) {
 }
 
 // As exp(y * log(x)), for a positive x and a y that is known exactly.
-Bounds Bounder::bound_power(llvm::CallInst& call, Bounds x) {
-  const Bounds exponent = bounds(call.getArgOperand(1));
-  const Wire y = exponent.low;
-  if (y == nullptr || !exponent.is_point()) return {};
+Lanes::Bounds Lanes::bound_power(llvm::CallInst& call, Bounds x) {
+  const Wire y = widen(call.getArgOperand(1));
+  if (y == nullptr) return {};
   const Bounds log = bound_logarithm(call, x, std::numbers::ln2);
   const Wire falls = f_.CreateFCmpOLT(y, splat(0));
   return bound_exponential(call,
@@ -110,35 +130,11 @@ Bounds Bounder::bound_power(llvm::CallInst& call, Bounds x) {
                            std::numbers::log2e);
 }
 
-// (asin(x) - x) / x^3 rises from 1/6 at zero to pi/2 - 1 at either end.
-Bounds Bounder::bound_arcsine(Bounds x) {
-  const auto estimate = [&](Wire end, double if_positive, double if_negative, double slack) {
-    const Wire factor =
-        f_.CreateSelect(f_.CreateFCmpOLT(end, splat(0)), splat(if_negative), splat(if_positive));
-    const Wire cube = f_.CreateFMul(f_.CreateFMul(end, end), end);
-    return f_.CreateFAdd(f_.CreateFMul(cube, factor), f_.CreateFAdd(end, splat(slack)));
-  };
-  return {estimate(x.low, 0.1666, 0.5709, -kSlack), estimate(x.high, 0.5709, 0.1666, kSlack)};
-}
-
-// In the first quadrant, the angle whose tangent is t lies between 3t / (3 + t^2) and t.
-Bounds Bounder::bound_angle(Bounds y, Bounds x, Bounds otherwise) {
-  const Wire suits =
-      f_.both(f_.both(f_.CreateFCmpOGE(y.low, splat(0)), f_.CreateFCmpOLT(y.high, splat(1e9))),
-              f_.CreateFCmpOGT(x.low, splat(1e-9)));
-  const Wire t = f_.CreateFDiv(y.low, x.high);
-  const Wire low =
-      f_.CreateFDiv(f_.CreateFMul(t, splat(3)), f_.CreateFAdd(f_.CreateFMul(t, t), splat(3)));
-  const Wire high = f_.CreateFDiv(y.high, x.low);
-  return {f_.CreateSelect(suits, f_.CreateFSub(low, splat(kSlack)), otherwise.low),
-          f_.CreateSelect(suits, f_.CreateFAdd(high, splat(kSlack)), otherwise.high)};
-}
-
 // These bounds leave many comparisons in doubt, so a loop that can make the call does that.
-Bounds Bounder::bound_loosely(llvm::CallInst& call, llvm::StringRef name, Bounds x) {
+Lanes::Bounds Lanes::bound_loosely(llvm::CallInst& call, llvm::StringRef name, Bounds x) {
   const auto* const listed = std::ranges::find(kEnclosures, name, &Enclosure::name);
   const bool is_wave = name == "math.sin" || name == "math.cos";
-  if (!takes_loose_ || (listed == std::end(kEnclosures) && !is_wave && name != "math.pow")) {
+  if (sources_.calls || (listed == std::end(kEnclosures) && !is_wave && name != "math.pow")) {
     return {};
   }
   CW_PROBE("codegen.late_math");
@@ -150,12 +146,10 @@ Bounds Bounder::bound_loosely(llvm::CallInst& call, llvm::StringRef name, Bounds
     doubt_outside(call, given, listed->first, listed->last);
   }
   known_finite_.insert(&call);
-  const Bounds all{splat(listed->least), splat(listed->most)};
-  if (name == "math.atan2") return bound_angle(x, bounds(call.getArgOperand(1)), all);
-  return name == "math.asin" ? bound_arcsine(x) : all;
+  return {splat(listed->least), splat(listed->most)};
 }
 
-Bounds Bounder::bound_call(llvm::CallInst& call) {
+Lanes::Bounds Lanes::bound_call(llvm::CallInst& call) {
   llvm::StringRef name = call.getCalledFunction()->getName();
   name.consume_front(kHelperPrefix);
   if (!call.getType()->isDoubleTy() || !call.getArgOperand(0)->getType()->isDoubleTy()) return {};
@@ -192,7 +186,7 @@ Bounds Bounder::bound_call(llvm::CallInst& call) {
   return {greater(square(low, -1), splat(0)), square(high, 1)};
 }
 
-Bounds Bounder::bound_product(llvm::Instruction& instruction) {
+Lanes::Bounds Lanes::bound_product(llvm::Instruction& instruction) {
   Bounds a = bounds(instruction.getOperand(0));
   Bounds b = bounds(instruction.getOperand(1));
   const auto opcode = static_cast<llvm::Instruction::BinaryOps>(instruction.getOpcode());
@@ -201,8 +195,8 @@ Bounds Bounder::bound_product(llvm::Instruction& instruction) {
   if (!divides && a.is_point()) std::swap(a, b);
   const auto apply = [&](Wire x, Wire y) { return f_.CreateBinOp(opcode, x, y); };
   const auto if_negative = [&](Wire sign, Wire then, Wire otherwise) {
-    const Wire bits = f_.CreateBitCast(sign, words());
-    return f_.CreateSelect(f_.CreateIsNeg(bits), then, otherwise);
+    const Wire bits = f_.CreateBitCast(sign, splat_word(0)->getType());
+    return f_.CreateSelect(f_.CreateICmpSLT(bits, splat_word(0)), then, otherwise);
   };
   if (b.is_point()) {
     return {apply(if_negative(b.low, a.high, a.low), b.low),
@@ -217,8 +211,12 @@ Bounds Bounder::bound_product(llvm::Instruction& instruction) {
           apply(a.high, if_negative(a.high, b.low, b.high))};
 }
 
-Bounds Bounder::bound_instruction(llvm::Instruction& instruction) {
+Lanes::Bounds Lanes::bound_instruction(llvm::Instruction& instruction) {
   if (auto* call = llvm::dyn_cast<llvm::CallInst>(&instruction)) return bound_call(*call);
+  if (auto* phi = llvm::dyn_cast<llvm::PHINode>(&instruction)) {
+    return {merge(*phi, [&](Wire value) { return bounds(value).low; }),
+            merge(*phi, [&](Wire value) { return bounds(value).high; })};
+  }
   const unsigned opcode = instruction.getOpcode();
   if (opcode == llvm::Instruction::FMul || opcode == llvm::Instruction::FDiv)
     return bound_product(instruction);
@@ -231,6 +229,26 @@ Bounds Bounder::bound_instruction(llvm::Instruction& instruction) {
   if (opcode == llvm::Instruction::FAdd)
     return {f_.CreateFAdd(a.low, b.low), f_.CreateFAdd(a.high, b.high)};
   return {f_.CreateFSub(a.low, b.high), f_.CreateFSub(a.high, b.low)};
+}
+
+Wire Lanes::compare_by_bounds(llvm::FCmpInst& compare) {
+  if (const Wire holds = surely_compares(compare, true)) {
+    const Wire fails = surely_compares(compare, false);
+    doubt_unless(compare, fails == nullptr ? holds : f_.either(holds, fails));
+    return holds;
+  }
+  if (bounds(compare.getOperand(0)).low == nullptr || bounds(compare.getOperand(1)).low == nullptr)
+    return nullptr;
+  const Bounds a = finite_bounds(compare, 0);
+  const Bounds b = finite_bounds(compare, 1);
+  const Wire less = f_.CreateFCmpOLT(a.high, b.low);
+  const Wire greater = f_.CreateFCmpOGT(a.low, b.high);
+  doubt_unless(compare, f_.either(less, greater));
+  // A predicate's bits say which outcomes satisfy it.
+  const auto accepts = [&](Predicate outcome) { return (compare.getPredicate() & outcome) != 0; };
+  if (accepts(Predicate::FCMP_OLT) == accepts(Predicate::FCMP_OGT))
+    return accepts(Predicate::FCMP_OLT) ? all_ : none_;
+  return accepts(Predicate::FCMP_OLT) ? less : greater;
 }
 
 }  // namespace chunkwise::codegen

@@ -7,7 +7,6 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/filter.h"
 #include "codegen/emit/groups_ahead.h"
-#include "codegen/emit/rough_paths.h"
 #include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/rewrite/rewrite.h"
@@ -157,7 +156,6 @@ void emit_body(Flow& f, const RewrittenProgram& rewritten, bool with_vector_loop
   }
   if (with_vector_loops) emit_group_prefetches(f, loop, loop.position);
   expand_text_reads(f);
-  if (with_vector_loops) emit_rough_paths(f, loop);
 }
 
 // A function that reads no record.

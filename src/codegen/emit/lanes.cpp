@@ -16,7 +16,7 @@ constexpr double kWholeShift = 0x1p52;
 }  // namespace
 
 Lanes::Lanes(Flow& f, VectorLoop loop, Paths& paths, Sources sources)
-    : Bounder(f, lanes_of(f.getDoubleTy()), /*takes_loose=*/!sources.calls),
+    : f_(f),
       loop_(loop),
       sources_(sources),
       paths_(paths),

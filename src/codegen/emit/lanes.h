@@ -8,7 +8,6 @@
 #include <optional>
 #include <set>
 
-#include "codegen/emit/bounds.h"
 #include "codegen/emit/paths.h"
 #include "codegen/emit/texts.h"
 
@@ -23,7 +22,7 @@ inline llvm::VectorType* lanes_of(llvm::Type* type) {
   return llvm::FixedVectorType::get(type, kFilterLanes);
 }
 
-class Lanes final : private Bounder {
+class Lanes {
  public:
   // What it may read, beyond columns and tables of dictionary entries.
   struct Sources {
@@ -61,8 +60,17 @@ class Lanes final : private Bounder {
   }
 
  private:
+  // If both ends are finite, the float lies between them. In bounds.cpp.
+  struct Bounds {
+    Wire low = nullptr;
+    Wire high = nullptr;
+
+    bool is_point() const { return low == high; }
+  };
+
+  Wire splat(double value) { return f_.CreateVectorSplat(kFilterLanes, f_.number(value)); }
   Wire splat_word(int64_t value) { return f_.CreateVectorSplat(kFilterLanes, f_.word(value)); }
-  void doubt_unless(llvm::Instruction& where, Wire holds) override;
+  void doubt_unless(llvm::Instruction& where, Wire holds);
 
   Wire widen_instruction(llvm::Instruction& instruction);
   Wire gather(llvm::Type* type, Wire array, Wire indexes, bool is_small);
@@ -82,11 +90,21 @@ class Lanes final : private Bounder {
   Wire surely_compares(llvm::FCmpInst& compare, bool outcome);
 
   Wire compare_by_bounds(llvm::FCmpInst& compare);
-  Bounds bounds(Wire value) override;
-  Bounds finite_bounds(llvm::Instruction& user, unsigned operand) override;
+  Bounds bounds(Wire value);
+  Bounds finite_bounds(llvm::Instruction& user, unsigned operand);
+  Bounds bound_instruction(llvm::Instruction& instruction);
+  Bounds bound_product(llvm::Instruction& instruction);
+  Bounds bound_call(llvm::CallInst& call);
+  Bounds bound_logarithm(llvm::CallInst& call, Bounds x, double scale);
+  Bounds bound_exponential(llvm::CallInst& call, Bounds x, double scale);
+  Bounds bound_wave(llvm::CallInst& call, Bounds x, double phase);
+  Bounds bound_power(llvm::CallInst& call, Bounds x);
+  Bounds bound_loosely(llvm::CallInst& call, llvm::StringRef name, Bounds x);
+  void doubt_outside(llvm::CallInst& call, Bounds x, double first, double last);
 
   static constexpr int kMaxDepth = 100;
 
+  Flow& f_;
   const VectorLoop loop_;
   const Sources sources_;
   Paths& paths_;
@@ -96,6 +114,7 @@ class Lanes final : private Bounder {
   std::map<Wire, Wire> widened_;
   std::map<Wire, Wire> invariants_;
   std::map<Wire, Bounds> bounded_;
+  std::set<Wire> known_finite_;
   std::set<Wire> needed_;  // For the words of sinks' calls, so that bounds would not spare them.
   int depth_ = 0;
   bool may_call_ = false;

@@ -39,50 +39,6 @@ Wire Lanes::invariant(Wire value, int depth) {
                              : copy;
 }
 
-Bounds Lanes::bounds(Wire value) {
-  if (const Wire exact = widen(value)) return {exact, exact};
-  if (const auto known = bounded_.find(value); known != bounded_.end()) return known->second;
-  auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
-  if (instruction == nullptr || depth_ >= kMaxDepth) return {};
-  ++depth_;
-  auto* const phi = llvm::dyn_cast<llvm::PHINode>(instruction);
-  const Bounds found = phi == nullptr
-                           ? bound_instruction(*instruction)
-                           : Bounds{merge(*phi, [&](Wire each) { return bounds(each).low; }),
-                                    merge(*phi, [&](Wire each) { return bounds(each).high; })};
-  --depth_;
-  return bounded_[value] = found.low != nullptr && found.high != nullptr ? found : Bounds();
-}
-
-Bounds Lanes::finite_bounds(llvm::Instruction& user, unsigned operand) {
-  const Wire value = user.getOperand(operand);
-  const Bounds x = bounds(value);
-  if (!x.is_point() && known_finite_.insert(value).second) {
-    doubt_unless(*llvm::cast<llvm::Instruction>(value), are_finite(x));
-  }
-  return x;
-}
-
-Wire Lanes::compare_by_bounds(llvm::FCmpInst& compare) {
-  if (const Wire holds = surely_compares(compare, true)) {
-    const Wire fails = surely_compares(compare, false);
-    doubt_unless(compare, fails == nullptr ? holds : f_.either(holds, fails));
-    return holds;
-  }
-  if (bounds(compare.getOperand(0)).low == nullptr || bounds(compare.getOperand(1)).low == nullptr)
-    return nullptr;
-  const Bounds a = finite_bounds(compare, 0);
-  const Bounds b = finite_bounds(compare, 1);
-  const Wire less = f_.CreateFCmpOLT(a.high, b.low);
-  const Wire greater = f_.CreateFCmpOGT(a.low, b.high);
-  doubt_unless(compare, f_.either(less, greater));
-  // A predicate's bits say which outcomes satisfy it.
-  const auto accepts = [&](Predicate outcome) { return (compare.getPredicate() & outcome) != 0; };
-  if (accepts(Predicate::FCMP_OLT) == accepts(Predicate::FCMP_OGT))
-    return accepts(Predicate::FCMP_OLT) ? all_ : none_;
-  return accepts(Predicate::FCMP_OLT) ? less : greater;
-}
-
 // Strictly below `high`, so that with infinite ends the value is finite.
 Wire Lanes::surely_between(Wire value, Wire low, Wire high, bool or_at_low) {
   const Bounds found = bounds(value);
