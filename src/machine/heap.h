@@ -76,7 +76,7 @@ class Heap {
   // What `make` gives, with no loose str in it if `keeps`. Nor is a long one left loose: a record
   // may make it again and again, and only interning would find that.
   template <class Make>
-  Cell with_scratch(bool keeps, Make make) {
+  [[gnu::always_inline]] Cell with_scratch(bool keeps, Make make) {
     const Arena::Mark mark = arena_.mark();
     Cell result = make();
     if (keeps || arena_.bytes() > mark.bytes + Arena::kChunkBytes) {

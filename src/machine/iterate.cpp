@@ -197,11 +197,20 @@ Cell make_reversed(Machine& machine, Cell sequence) {
 std::span<const Cell> items_of(Machine& machine, Cell iterable, SetOrder set_order) {
   if (is(iterable, kIndexables)) return sequence_of(iterable).cells();
   Heap& heap = machine.heap();
-  Sequence& items = sequence_of(heap.sequence(Tag::kTuple));
-  if (is(iterable, kSets) && set_order == SetOrder::kIgnored) {
-    for_each_entry(table_of(iterable), [&](Cell key, Cell) { heap.append(items, key); });
+  const bool is_view = iterable.tag == Tag::kView;
+  if (is_view || is(iterable, kDicts) || (is(iterable, kSets) && set_order == SetOrder::kIgnored)) {
+    const Table& table = table_of(is_view ? sequence_of(iterable).items[0] : iterable);
+    const View view = is_view ? static_cast<View>(object_of(iterable).number) : View::kKeys;
+    Sequence& items =
+        sequence_of(heap.blank_sequence(Tag::kTuple, 0, 0, Heap::room_for(table.size)));
+    for_each_entry(table, [&](Cell key, Cell value) {
+      heap.append(items, view == View::kItems  ? pair(machine, key, value)
+                         : view == View::kKeys ? key
+                                               : value);
+    });
     return items.cells();
   }
+  Sequence& items = sequence_of(heap.sequence(Tag::kTuple));
   const Cell iterator = iterate(machine, iterable);
   for (Cell item; (item = next_item(machine, iterator)).bound();)
     heap.append(items, item);

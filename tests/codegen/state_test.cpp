@@ -147,6 +147,36 @@ TEST(NativeState, SlicesSumsAndShortSorts) {
         400);
 }
 
+TEST(NativeState, SumsAndExtremesOfContainers) {
+  check(R"(
+    seen, floats, mixed, d, c, best = [], deque(maxlen=3), [], {}, Counter(), (0.0, 0, "")
+    for t in txns:
+        floats.append(t.x * (t.k % 2))
+        if t.k == 5: floats.clear()
+        mixed = mixed[-3:] + [t.k % 2 or 1.0, t.k > 6] if t.k else []
+        d[t.s] = t.k % 3
+        d.pop("a", None)
+        c[t.k % 5] += 1
+        seen.append((sum(floats), sum(mixed), sum(d.values()), sum(reversed(mixed))))
+        seen.append((max(floats, default=None), min(mixed, default=t.s), max(d, key=d.get, default=0)))
+        seen.append(max(enumerate(mixed), key=lambda p: (p[1], -p[0] // 2), default=()))
+        seen.append((min(zip(floats, d), default=7), c.most_common(t.k - 2), c.most_common()))
+        seen.append((list(d), tuple(d.values()), sorted(d.items()), max(c.items(), key=None)))
+        seen.append([round(x, digits) for x in (t.x, t.k * 25.0, -50.0) for digits in (-1, -2, -3)])
+        try:
+            seen.append(max(mixed))
+            seen.append(min(d.values(), key=lambda v: 1 / v))
+            seen.append(max(d.items(), key=lambda p: p[1] or t.m))
+        except (ValueError, ZeroDivisionError, TypeError) as error:
+            seen.append((isinstance(error, ValueError), isinstance(error, TypeError)))
+        d2 = {0: best, 1: best[:2]}
+        now = (float(t.k % 2), t.k % 3, t.s)
+        seen.append((now > d2[t.k % 2], d2[t.k % 2] >= now, now == d2[t.k % 2]))
+        best = now
+    return seen)",
+        400);
+}
+
 TEST(NativeState, AListThatOneFieldSettlesIsNewForEachRecord) {
   check(R"(
     seen = []

@@ -99,12 +99,40 @@ Wire relate_texts(Flow& f, const Relation& relation, Ref left, Ref right, Flow::
   return f.choose(is_settled, by_numbers, otherwise)->payload;
 }
 
+// A tuple in registers and one in memory, which is likely to be as long. Null for other values.
+Wire relate_to_stored(Flow& f, const Relation& relation, Ref left, Ref right) {
+  constexpr size_t kMostItems = 4;
+  const Ref spread = left->spread ? left : right;
+  const Ref stored = left->spread ? right : left;
+  if (!spread->is_spread(kTuples) || spread->items.size() > kMostItems || !stored->is(kTuples) ||
+      stored->spread)
+    return nullptr;
+  std::vector<StaticType> types;
+  for (const Ref item : spread->items) {
+    types.push_back(f.types.load(stored->type.node, part_at(types.size())));
+    if (!(types.back().tags | item->tags()).within(kImmediates | Tag::kStr)) return nullptr;
+  }
+  const auto by_items = [&] {
+    Refs items;
+    for (const StaticType type : types)
+      items.push_back(f.load_cell(f.item_address(stored, f.getInt64(items.size())), type));
+    return f.boolean(relate_items(f, relation, left == spread ? left->items : items,
+                                  left == spread ? items : right->items, 0));
+  };
+  const auto otherwise = [&] { return f.boolean(by_machine(f, relation.name, left, right)); };
+  return f
+      .choose(f.CreateICmpEQ(f.size_of(stored), f.size_of(spread)), by_items, otherwise,
+              Odds::kLikely)
+      ->payload;
+}
+
 Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (left->is(kNumbers) && right->is(kNumbers)) return relate_numbers(f, relation, left, right);
   if (left->is_spread(kTuples) && right->is_spread(kTuples) &&
       left->items.size() <= kMaxTuplePositions) {
     return relate_items(f, relation, left->items, right->items, 0);
   }
+  if (const Wire holds = relate_to_stored(f, relation, left, right)) return holds;
   if (left->is(Tag::kNone) || right->is(Tag::kNone)) {
     if (&relation != &kEqual) f.raise(Failure::kTypeError);
     return f.has_tag(left->is(Tag::kNone) ? right : left, Tag::kNone);

@@ -97,10 +97,14 @@ Ref emit_sorted_items(Flow& f, const Instruction& call, const Refs& arguments);
 // iteration.cpp: `turn` gets each item, and the join at which to go round again.
 void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done,
                    llvm::function_ref<void(Ref, Join&)> turn);
-// An iterator or a view that is not in memory, or null. Nothing may get it but one loop, or one
-// call that `takes_walks` and whose result goes the same way.
+// An iterator or a view that is not in memory, or null. Nothing may get it but one loop or
+// reduction, or one call that `takes_walks` and whose result goes the same way.
 Ref emit_walk(Flow& f, const Instruction& call, const Refs& arguments);
 bool takes_walks(const Instruction& call);
+
+// reductions.cpp: null if it is not one that is done inline. It is if it goes through a walk.
+Ref emit_reduction(Flow& f, const Instruction& call, const Refs& arguments);
+bool is_reduction(const Instruction& call);
 
 // objects.cpp
 Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& arguments);

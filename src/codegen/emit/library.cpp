@@ -215,7 +215,8 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
       among(name, {Operation::kMap, Operation::kFilter})) {
     f.leave_to_python(call.name.text() + " gives an iterator that native code cannot hold");
   }
-  Ref result = emit_keyed_call(f, call, arguments);
+  Ref result = emit_reduction(f, call, arguments);
+  if (result == nullptr) result = emit_keyed_call(f, call, arguments);
   if (result == nullptr) result = emit_time_call(f, call, arguments);
   if (result == nullptr) result = emit_ip_address(f, call, arguments);
   if (result == nullptr) result = emit_decimal_rounding(f, call, arguments);

@@ -222,6 +222,7 @@ Ref Operands::new_sequence(StaticType type, int64_t number, const Refs& items, i
 Ref Operands::boxed(Ref value) {
   if (!value->spread) return value;
   if (value->whole != nullptr) return value->whole;
+  if (value->is_spread(Tag::kIterator | Tag::kView)) give_up();  // Memory has no form for a walk.
   const StaticType type = types.boxed(layout_of(value), site);
   const Spread spread = *value->spread;
   const auto allocate_as = [&](StaticType made) {

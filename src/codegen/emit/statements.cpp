@@ -171,8 +171,10 @@ class FunctionEmitter {
     }
     for (size_t i = 1; i < std::min(run.size(), kFurthest); ++i) {
       const Instruction& next = run[i];
-      if (std::ranges::count(next.arguments, made) > 0)
-        return next.op == Op::kForEach || (takes_walks(next) && is_only_walked(run.subspan(i)));
+      if (std::ranges::count(next.arguments, made) > 0) {
+        return next.op == Op::kForEach || (is_reduction(next) && next.arguments[0] == made) ||
+               (takes_walks(next) && is_only_walked(run.subspan(i)));
+      }
       bool is_assigned = false;
       const auto alone = run.subspan(i, 1);
       for_each_instruction(alone,

@@ -1,4 +1,6 @@
 // The constructors and methods of dict, defaultdict, Counter and OrderedDict.
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "machine/builtins.h"
@@ -168,20 +170,23 @@ Cell total(const Call& call) {
 
 Cell most_common(const Call& call) {
   if (!call.takes(1, 2) || call[0].tag != Tag::kCounter) return kDeclined;
-  std::vector<std::array<Cell, 2>> pairs;
-  for_each_entry(table_of(call[0]), [&](Cell key, Cell value) { pairs.push_back({key, value}); });
-  const auto counts = [](const auto& pair) { return pair[1].tag == Tag::kInt; };
-  if (!std::ranges::all_of(pairs, counts)) return kDeclined;
   if (call.size() == 2 && call[1].tag != Tag::kInt) return kDeclined;
-  std::multimap<int64_t, std::array<Cell, 2>, std::greater<>> ranked;
-  for (const auto& pair : pairs)
-    ranked.emplace(pair[1].word, pair);
-  Heap& heap = call.machine.heap();
-  const Cell list = heap.sequence(Tag::kList);
-  for (const auto& [count, pair] : ranked) {
-    if (call.size() == 2 && sequence_of(list).size >= call[1].word) break;
-    heap.append(sequence_of(list), heap.sequence(Tag::kTuple, pair));
+  const Table& table = table_of(call[0]);
+  absl::InlinedVector<const Cell*, 64> rows;
+  for (const Cell* row = table.row(table.first); row != table.row(table.used); row += table.width) {
+    if (!row->bound()) continue;
+    if (row[1].tag != Tag::kInt) return kDeclined;
+    rows.push_back(row);
   }
+  const int64_t wanted =
+      call.size() == 2 ? std::clamp<int64_t>(call[1].word, 0, table.size) : table.size;
+  std::ranges::partial_sort(rows, rows.begin() + wanted, [](const Cell* a, const Cell* b) {
+    return a[1].word != b[1].word ? a[1].word > b[1].word : a < b;
+  });
+  Heap& heap = call.machine.heap();
+  const Cell list = heap.blank_sequence(Tag::kList, 0, 0, Heap::room_for(wanted));
+  for (const Cell* row : std::span(rows.data(), wanted))
+    heap.append(sequence_of(list), heap.sequence(Tag::kTuple, {row, 2}));
   return list;
 }
 

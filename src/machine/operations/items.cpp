@@ -147,23 +147,24 @@ bool identical(const Machine& machine, Cell left, Cell right) {
 
 Cell compare(const Call& call) {
   Machine& machine = call.machine;
-  const std::string& name = call.operation.name;
-  if (name.starts_with("is"))
-    return Cell::boolean(identical(machine, call[0], call[1]) == (name == "is"));
+  const Operation name = call.operation.name.id();
+  if (name == Operation::kIs || name == Operation::kIsNot)
+    return Cell::boolean(identical(machine, call[0], call[1]) == (name == Operation::kIs));
+  const bool searches = name == Operation::kIn || name == Operation::kNotIn;
   constexpr Tags kForeign = Tag::kDecimal | Tag::kBigInt | Tag::kBuilt;
   if ((is(call[0], kForeign) || is(call[1], kForeign)) &&
-      !(name.ends_with("in") ? small_decimal(call[0]) && is(call[1], kCompounds)
-                             : compare_decimals(call[0], call[1]).has_value())) {
+      !(searches ? small_decimal(call[0]) && is(call[1], kCompounds)
+                 : compare_decimals(call[0], call[1]).has_value())) {
     return kDeclined;
   }
-  if (name.ends_with("in")) {
+  if (searches) {
     if (is(call[1], Tag::kBytes | Tag::kRange)) return kDeclined;
     return Cell::boolean(contains(machine, call[1], call[0]) == (name == Operation::kIn));
   }
-  if (name == "==" || name == "!=")
-    return Cell::boolean(equal(machine, call[0], call[1]) == (name == "=="));
-  const bool strict = name.size() == 1;
-  const Relation relation = name[0] == '<'
+  if (name == Operation::kEqual || name == Operation::kNotEqual)
+    return Cell::boolean(equal(machine, call[0], call[1]) == (name == Operation::kEqual));
+  const bool strict = name == Operation::kLess || name == Operation::kGreater;
+  const Relation relation = name == Operation::kLess || name == Operation::kLessOrEqual
                                 ? (strict ? Relation::kLess : Relation::kLessEqual)
                                 : (strict ? Relation::kGreater : Relation::kGreaterEqual);
   return Cell::boolean(holds(machine, call[0], relation, call[1]));

@@ -239,7 +239,12 @@ double float_floor_divide(double dividend, double divisor) noexcept {
 double round_to_digits(double value, int64_t digits) noexcept {
   static constexpr std::array<double, 16> kScales = {1e0, 1e1, 1e2,  1e3,  1e4,  1e5,  1e6,  1e7,
                                                      1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15};
-  if (digits < 0 || digits >= std::ssize(kScales)) return kNotANumber;
+  if (digits <= -std::ssize(kScales) || digits >= std::ssize(kScales)) return kNotANumber;
+  if (digits < 0) {
+    // The remainder is exact, and takes the even multiple at a tie.
+    if (!(std::fabs(value) < 0x1p52)) return kNotANumber;
+    return std::copysign(value - std::remainder(value, kScales[-digits]), value);
+  }
   const double scale = kScales[digits];
   const double scaled = value * scale;
   if (!(std::fabs(scaled) < 0x1p51)) return kNotANumber;
