@@ -94,6 +94,11 @@ Machine::Machine(const Program& program, const Manifest& manifest, Library& libr
   }
   for (const auto& [index, use] : manifest.text_uses)
     operations_.at(index).use = use;
+  for (const Class& type : program.classes) {
+    std::vector<Cell>& names = field_names_.emplace_back();
+    for (const std::string& name : type.fields)
+      names.push_back(heap_.str(name));
+  }
 }
 
 Machine::Operation Machine::resolve(const Instruction& instruction) {

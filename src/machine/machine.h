@@ -65,6 +65,10 @@ class Machine {
     return cell.tag == Tag::kFunction && program_.functions[object_of(cell).number].is_live;
   }
   const Class& class_of(Cell object) const { return program_.classes[object_of(object).number]; }
+  // Of its class, as strs.
+  std::span<const Cell> field_names(Cell object) const {
+    return field_names_[object_of(object).number];
+  }
   Heap& heap() { return heap_; }
 
   // Runs one of the manifest's operations. May return a kFailed cell in place of raising.
@@ -134,6 +138,7 @@ class Machine {
   Heap heap_;
   std::optional<DecimalContext> decimal_context_;
   std::vector<Operation> operations_;
+  std::vector<std::vector<Cell>> field_names_;  // By class. They are kept for good.
   std::map<std::string, std::pair<Instruction, Operation>, std::less<>> library_calls_;
   std::vector<Memo> memos_;  // Direct-mapped.
   std::vector<Memo*> filled_memos_;

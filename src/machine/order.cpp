@@ -77,6 +77,9 @@ bool same_family(Cell left, Cell right) {
 std::partial_ordering order_items(const Machine& machine, std::span<const Cell> left,
                                   std::span<const Cell> right, int depth) {
   for (size_t i = 0; i < std::min(left.size(), right.size()); ++i) {
+    const std::partial_ordering plain = plain_order(left[i], right[i]);
+    if (plain == 0) continue;
+    if (plain != std::partial_ordering::unordered) return plain;
     if (!same_item(machine, left[i], right[i], depth + 1)) {
       return order(machine, left[i], right[i], depth + 1);
     }
@@ -99,8 +102,7 @@ std::partial_ordering compare_numbers(Cell left, Cell right) noexcept {
   return widen(left) <=> widen(right);
 }
 
-Cell compared_form(const Machine& machine, Cell cell) {
-  if (cell.tag != Tag::kObject || machine.class_of(cell).kind != ClassKind::kEnum) return cell;
+Cell compared_form_of_member(const Machine& machine, Cell cell) {
   const std::vector<Value>& bases = machine.class_of(cell).bases;
   const auto all_among = [&](std::initializer_list<std::string_view> names) {
     return std::ranges::all_of(
@@ -117,11 +119,11 @@ Cell compared_form(const Machine& machine, Cell cell) {
   return value;
 }
 
-std::vector<Cell> compared_fields(const Machine& machine, Cell object) {
-  const std::vector<std::string>& names = machine.class_of(object).fields;
-  std::vector<Cell> fields;
+absl::InlinedVector<Cell, 8> compared_fields(const Machine& machine, Cell object) {
+  const std::span<const Cell> names = machine.field_names(object);
+  absl::InlinedVector<Cell, 8> fields;
   for_each_entry(table_of(object), [&](Cell name, Cell value) {
-    if (fields.size() < names.size() && atom_of(name).text == names[fields.size()]) {
+    if (fields.size() < names.size() && name.word == names[fields.size()].word) {
       fields.push_back(value);
     }
   });
@@ -171,7 +173,7 @@ bool equal(const Machine& machine, Cell left, Cell right, int depth) {
   return left == right;
 }
 
-bool same_item(const Machine& machine, Cell left, Cell right, int depth) {
+bool same_item_in_general(const Machine& machine, Cell left, Cell right, int depth) {
   if (is_nan(left) && is_nan(right)) give_up();
   if (left == right && is(left, kExactWords | kMutables)) return true;
   return equal(machine, left, right, depth);
@@ -182,10 +184,8 @@ std::partial_ordering order(const Machine& machine, Cell left, Cell right, int d
   right = compared_form(machine, right);
   if (is(left, kNumbers) && is(right, kNumbers)) return compare_numbers(left, right);
   if (depth > kMaxNesting) give_up();
-  if (left.tag == right.tag && is(left, kTimes)) return left.word <=> right.word;
-  if (left.tag == right.tag && is(left, Tag::kStr | Tag::kBytes)) {
-    return atom_of(left).text <=> atom_of(right).text;  // UTF-8 sorts by code point.
-  }
+  if (left.tag == right.tag && is(left, kTimes | Tag::kStr | Tag::kBytes))
+    return plain_order(left, right);
   if (same_family(left, right)) {
     return order_items(machine, sequence_of(left).cells(), sequence_of(right).cells(), depth);
   }

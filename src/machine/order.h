@@ -1,8 +1,9 @@
 // Python's truth, equality and order of cells. Each gives up where only CPython knows.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <compare>
-#include <vector>
 
 #include "machine/machine.h"
 
@@ -15,7 +16,11 @@ bool truth(const Machine& machine, Cell cell);
 // `==`.
 bool equal(const Machine& machine, Cell left, Cell right, int depth = 0);
 // As containers compare their items: identity first, which matters only for a NaN.
-bool same_item(const Machine& machine, Cell left, Cell right, int depth = 0);
+bool same_item_in_general(const Machine& machine, Cell left, Cell right, int depth);
+inline bool same_item(const Machine& machine, Cell left, Cell right, int depth = 0) {
+  if (left.tag == right.tag && is(left, kExactWords)) return left.word == right.word;
+  return same_item_in_general(machine, left, right, depth);
+}
 
 // Unordered only because of a NaN. Raises TypeError where Python does.
 std::partial_ordering order(const Machine& machine, Cell left, Cell right, int depth = 0);
@@ -38,9 +43,14 @@ bool holds(const Machine& machine, Cell left, Relation relation, Cell right);
 std::partial_ordering compare_numbers(Cell left, Cell right) noexcept;
 
 // The value of a member of an IntEnum or the like; any other cell as it is.
-Cell compared_form(const Machine& machine, Cell cell);
+Cell compared_form_of_member(const Machine& machine, Cell member);
+inline Cell compared_form(const Machine& machine, Cell cell) {
+  const bool is_member =
+      cell.tag == Tag::kObject && machine.class_of(cell).kind == ClassKind::kEnum;
+  return is_member ? compared_form_of_member(machine, cell) : cell;
+}
 
 // A dataclass instance's fields.
-std::vector<Cell> compared_fields(const Machine& machine, Cell object);
+absl::InlinedVector<Cell, 8> compared_fields(const Machine& machine, Cell object);
 
 }  // namespace chunkwise::codegen

@@ -74,6 +74,8 @@ TEST(NativeState, IteratorsThatOnlyALoopGetsAreNotMade) {
       "itertools.pairwise(itertools.pairwise(d.keys()))",
       "zip(reversed(t.s), {t.k}, iter(xs))",
       "zip(it, it, xs)",
+      "zip(it, itertools.pairwise(xs))",
+      "zip(it, itertools.pairwise(it))",
       "enumerate(xs if t.m else d)",
       "zip(xs, None if t.m else q)",
       "zip(xs, t.k if t.m else q)"};

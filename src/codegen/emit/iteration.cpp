@@ -119,9 +119,8 @@ class Cursor {
       if (item->is_spread(Tag::kIterator)) site_ = inner_.emplace_back(f, item, done, site_).site_;
     }
     if (way_ == Way::kZipped || way_ == Way::kInMemory) return;
-    const Ref first = way_ == Way::kPairwise ? inner_[0].next() : items_[0];
     slot_ = f.slots.size();
-    f.slots.push_back(first);
+    f.slots.push_back(way_ == Way::kPairwise ? f.unbound() : items_[0]);
     site_ = subsite(site_, slot_);
   }
 
@@ -153,10 +152,8 @@ class Cursor {
           items.push_back(each.next());
         return f_.aggregate({}, std::move(items));
       }
-      case Way::kPairwise: {
-        const Ref item = inner_[0].next();
-        return f_.aggregate({}, {std::exchange(f_.slots[slot_], item), item});
-      }
+      case Way::kPairwise:
+        return next_pair();
       case Way::kInMemory:
         break;
     }
@@ -181,6 +178,16 @@ class Cursor {
 
   void check_version() {
     f_.guard(f_.CreateICmpEQ(version_of(f_, items_[1])->payload, items_[2]->payload));
+  }
+
+  // It takes nothing before its first turn, as another walk may end first or share its source.
+  Ref next_pair() {
+    const Ref before = f_.split(f_.slots[slot_], {Tag::kUnbound}, [&](Ref last) {
+      return last->is(Tag::kUnbound) ? inner_[0].next() : last;
+    });
+    const Ref item = inner_[0].next();
+    f_.slots[slot_] = item;
+    return f_.aggregate({}, {before, item});
   }
 
   Ref next_in_range() {
