@@ -181,6 +181,8 @@ Ref identical(Flow& f, Ref left, Ref right) {
   const auto is_class = [](Ref side) {
     return side->is(Tag::kBuilt) && side->constant.text() == "class";
   };
+  if (is_class(left) && is_class(right))
+    return f.boolean(f.getInt1(left->constant == right->constant));
   if (shared.within(Tag::kNone | Tag::kBool | Tag::kLibrary | kMutables) || is_class(left) ||
       is_class(right)) {
     return f.boolean(same_words(f, left, right));
