@@ -1,5 +1,5 @@
 // The log's history since the trim epoch, as the rest of the cluster reads it. Any member serves
-// it, since even one that is behind knows only committed epochs. Plain values.
+// it, since even one that is behind knows only committed epochs.
 #pragma once
 
 #include <string_view>
@@ -8,6 +8,7 @@
 #include "cluster/chunk.h"
 #include "cluster/layout.h"
 #include "cluster/table_keys.h"
+#include "io/env.h"
 
 namespace chunkwise {
 
@@ -49,19 +50,30 @@ struct ReadFeed {
   uint32_t wait_ms = 0;
   // If there are any, only their chunks and no changes. If all are parked, `after` may be trimmed.
   TableKeys only;
+  // Chunks of up to this size come without their touched ranges, which are most of a feed.
+  uint64_t brief_up_to = 0;
 
-  CW_FIELDS(after, through, max_bytes, wait_ms, only)
+  CW_FIELDS(after, through, max_bytes, wait_ms, only, brief_up_to)
 };
 
 inline constexpr Epoch kLastEpoch{UINT64_MAX};
 
 struct WholeLayout {
   Horizon horizon;
-  LayoutChange layout;
+  Bytes layout;  // A LayoutChange.
   Stamp history;
 
   CW_FIELDS(horizon, layout, history)
 };
+
+// It is encoded on another thread, as that can take a quarter of a second.
+inline Task<WholeLayout> pack_layout(Env& env, Horizon horizon, FrozenLayout layout, Stamp history) {
+  return env.offload(
+      [horizon, layout = std::move(layout), history]() mutable {
+        return WholeLayout{horizon, encode(std::move(layout).as_change()), history};
+      },
+      Haste::kWrite);
+}
 
 struct ReadLayout {
   static constexpr std::string_view kMethod = "cluster.read_layout";

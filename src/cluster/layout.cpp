@@ -75,7 +75,13 @@ const TableInfo* Layout::table_named(std::string_view name) const {
 }
 
 const Range* Layout::range(RangeId id) const {
-  return find_in(ranges_, id);
+  const auto* found = find_in(ranges_, id);
+  return found == nullptr ? nullptr : found->get();
+}
+
+const Range* Layout::range_after(RangeId id) const {
+  const auto next = ranges_.upper_bound(id);
+  return next == ranges_.end() ? nullptr : next->second.get();
 }
 
 const Range& Layout::require_range(RangeId id, Epoch version) const {
@@ -88,7 +94,7 @@ const Range& Layout::require_range(RangeId id, Epoch version) const {
 }
 
 const Range& Layout::range_at(TableId table, const Key& key) const {
-  return ranges_.at(std::prev(starts_.at(table).upper_bound(key))->second);
+  return *std::prev(starts_.at(table).upper_bound(key))->second;
 }
 
 std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& keys) const {
@@ -97,9 +103,52 @@ std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& ke
   if (starts == nullptr || keys.empty()) return found;
   auto end = keys.end ? starts->lower_bound(*keys.end) : starts->end();
   for (auto at = std::prev(starts->upper_bound(keys.begin)); at != end; ++at) {
-    found.push_back(&ranges_.at(at->second));
+    found.push_back(at->second);
   }
   return found;
+}
+
+std::vector<Span> Layout::spans_of(TableId table) const {
+  std::vector<Span> spans;
+  const auto* starts = find_in(starts_, table);
+  if (starts == nullptr || starts->empty()) return spans;
+  const absl::btree_set<Key>& firsts = span_starts_.at(table);
+  auto next = firsts.begin();
+  for (auto first = starts->begin(); first != starts->end();) {
+    const auto end = ++next == firsts.end() ? starts->end() : starts->find(*next);
+    spans.push_back({{first->first, std::prev(end)->second->keys.end},
+                     static_cast<size_t>(std::distance(first, end)),
+                     cells_of(*first->second)});
+    first = end;
+  }
+  return spans;
+}
+
+Span::Cells Layout::cells_of(const Range& range) const {
+  Span::Cells cells;
+  for (const Holder& holder : range.holders) {
+    const CellId cell = nodes_.at(holder.node).cell;
+    if (std::ranges::count(cells, cell) == 0) cells.push_back(cell);
+  }
+  return cells;
+}
+
+bool Layout::are_in_same_cells(const Range& one, const Range& other) const {
+  return std::ranges::equal(one.holders, other.holders, {}, &Holder::node, &Holder::node) ||
+         cells_of(one) == cells_of(other);
+}
+
+void Layout::mend_spans_around(const Range& range) {
+  const auto& starts = starts_.at(range.table);
+  absl::btree_set<Key>& firsts = span_starts_[range.table];
+  auto at = starts.find(range.keys.begin);
+  for (int side = 0; side < 2 && at != starts.end(); ++side, ++at) {
+    if (at != starts.begin() && are_in_same_cells(*std::prev(at)->second, *at->second)) {
+      firsts.erase(at->first);
+    } else {
+      firsts.insert(at->first);
+    }
+  }
 }
 
 void TableSize::set_columns(std::span<const Column> all) {
@@ -129,7 +178,7 @@ const absl::btree_set<RangeId>& Layout::ids_on(NodeId node) const {
 std::vector<const Range*> Layout::ranges_on(NodeId node) const {
   std::vector<const Range*> found;
   for (RangeId id : ids_on(node)) {
-    found.push_back(&ranges_.at(id));
+    found.push_back(range(id));
   }
   return found;
 }
@@ -242,7 +291,7 @@ void Layout::apply(const LayoutChange& change) {
   const auto changes_cell = [&](const Range& range) {
     const std::vector<const Range*> before = ranges_in(range.table, range.keys);
     return before.empty() || std::ranges::any_of(before, [&](const Range* old) {
-             return cell_of(*old) != cell_of(range);
+             return !are_in_same_cells(*old, range);
            });
   };
   if (std::ranges::any_of(change.ranges, changes_cell)) spans_version_ = change.epoch;
@@ -255,12 +304,16 @@ void Layout::apply(const LayoutChange& change) {
   for (const Range& range : change.ranges) {
     add_range(range);
   }
+  for (const Range& range : change.ranges) {
+    mend_spans_around(range);
+  }
   emptyings_.insert(emptyings_.end(), change.emptyings.begin(), change.emptyings.end());
   for (TableId id : change.removed_tables) {
     std::erase_if(emptyings_, [&](const Emptying& emptying) { return emptying.table == id; });
     if (const auto dropped = tables_.extract(id)) keep_purge_of(dropped.mapped());
     leased_.erase(id);
     starts_.erase(id);
+    span_starts_.erase(id);
     sizes_.erase(id);
   }
   for (NodeId id : change.removed_nodes) {
@@ -281,16 +334,24 @@ void Layout::apply(const LayoutChange& change) {
   }
 }
 
-LayoutChange Layout::as_change() const {
-  return {.epoch = version_,
-          .nodes = values_of(nodes_),
-          .tables = values_of(tables_),
-          .ranges = values_of(ranges_),
-          .users = users_.as_change(),
-          .emptyings = emptyings_,
-          .tags = values_of(tags_),
-          .dropped_purges = dropped_purges_,
-          .leased = leased_};
+FrozenLayout Layout::freeze() const {
+  return {{.epoch = version_,
+           .nodes = values_of(nodes_),
+           .tables = values_of(tables_),
+           .users = users_.as_change(),
+           .emptyings = emptyings_,
+           .tags = values_of(tags_),
+           .dropped_purges = dropped_purges_,
+           .leased = leased_},
+          values_of(ranges_)};
+}
+
+LayoutChange FrozenLayout::as_change() && {
+  rest.ranges.reserve(ranges.size());
+  for (const std::shared_ptr<const Range>& range : std::exchange(ranges, {})) {
+    rest.ranges.push_back(*range);
+  }
+  return std::move(rest);
 }
 
 void Layout::put_node(const NodeInfo& node) {
@@ -319,8 +380,9 @@ void Layout::add_range(const Range& range) {
   // Many at once come with rising ids and keys.
   auto& starts = starts_[range.table];
   const size_t before = ranges_.size() + starts.size();
-  ranges_.emplace_hint(ranges_.end(), range.id, range);
-  starts.emplace_hint(starts.end(), range.keys.begin, range.id);
+  const auto shared = std::make_shared<const Range>(range);
+  ranges_.emplace_hint(ranges_.end(), range.id, shared);
+  starts.emplace_hint(starts.end(), range.keys.begin, shared.get());
   CW_CHECK(ranges_.size() + starts.size() == before + 2);
   for (const Holder& holder : range.holders) {
     auto& held = held_[holder.node];
@@ -336,8 +398,9 @@ void Layout::add_range(const Range& range) {
 void Layout::remove_range(RangeId id) {
   const auto removed = ranges_.extract(id);
   CW_CHECK(!removed.empty());
-  const Range& range = removed.mapped();
+  const Range& range = *removed.mapped();
   starts_.at(range.table).erase(range.keys.begin);
+  span_starts_.at(range.table).erase(range.keys.begin);
   for (const Holder& holder : range.holders) {
     held_.at(holder.node).erase(id);
   }

@@ -9,7 +9,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <memory>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <span>
 #include <string>
@@ -232,11 +234,28 @@ struct TableSize {
   void set_columns(std::span<const Column> all);
 };
 
+// Neighbouring ranges whose holders are in the same cells.
+struct Span {
+  using Cells = absl::InlinedVector<CellId, kCopies>;
+
+  KeyInterval keys;
+  size_t ranges = 0;
+  Cells cells;  // In the order of their holders; nearly always one.
+};
+
+// A whole layout that another thread may read. It shares its ranges, so it is quick to make.
+struct FrozenLayout {
+  LayoutChange rest;
+  std::vector<std::shared_ptr<const Range>> ranges;
+
+  LayoutChange as_change() &&;
+};
+
 class Layout {
  public:
   // The epoch of the last change.
   Epoch version() const { return version_; }
-  // That of the last one which put some keys in another cell, or in their first.
+  // That of the last one which put some keys in other cells, or in their first.
   Epoch spans_version() const { return spans_version_; }
 
   const std::map<NodeId, NodeInfo>& nodes() const { return nodes_; }
@@ -264,7 +283,10 @@ class Layout {
   // Never one of a draft.
   const TableInfo* table_named(std::string_view name) const;
 
-  const std::map<RangeId, Range>& ranges() const { return ranges_; }
+  // Ids and their ranges, by rising id.
+  auto ranges() const { return std::views::transform(ranges_, &Layout::unshared); }
+  // The one with the next higher id, or null.
+  const Range* range_after(RangeId id) const;
   const Range* range(RangeId id) const;
   // Throws kStale if the range is gone or has another version.
   const Range& require_range(RangeId id, Epoch version) const;
@@ -272,6 +294,8 @@ class Layout {
   const Range& range_at(TableId table, const Key& key) const;
   // Those that overlap `keys`, in key order. None if there is no such table.
   std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
+  // In key order. It does not look at each range.
+  std::vector<Span> spans_of(TableId table) const;
   size_t count_in(TableId table) const;
   TableSize size_of(TableId table) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
@@ -301,9 +325,18 @@ class Layout {
 
   void apply(const LayoutChange& change);
   // The one change that builds this layout from an empty one.
-  LayoutChange as_change() const;
+  LayoutChange as_change() const { return freeze().as_change(); }
+  FrozenLayout freeze() const;
 
  private:
+  using Ranges = absl::btree_map<RangeId, std::shared_ptr<const Range>>;
+
+  static std::pair<RangeId, const Range&> unshared(const Ranges::value_type& entry) {
+    return {entry.first, *entry.second};
+  }
+  Span::Cells cells_of(const Range& range) const;
+  bool are_in_same_cells(const Range& one, const Range& other) const;
+  void mend_spans_around(const Range& range);
   void put_node(const NodeInfo& node);
   void remove_node(NodeId id);
   void add_range(const Range& range);
@@ -314,7 +347,7 @@ class Layout {
   Epoch spans_version_;
   std::map<NodeId, NodeInfo> nodes_;
   std::map<TableId, TableInfo> tables_;
-  std::map<RangeId, Range> ranges_;
+  Ranges ranges_;
   std::vector<Emptying> emptyings_;
   std::map<std::string, SnapshotTag> tags_;
   Users users_;
@@ -324,7 +357,8 @@ class Layout {
   Epoch last_purge_;
   std::map<Address, NodeId> addresses_;
   std::map<CellId, std::vector<NodeId>> cells_;
-  std::map<TableId, absl::btree_map<Key, RangeId>> starts_;
+  std::map<TableId, absl::btree_map<Key, const Range*>> starts_;
+  std::map<TableId, absl::btree_set<Key>> span_starts_;
   absl::btree_map<TableId, TableSize> sizes_;
   std::map<NodeId, absl::btree_set<RangeId>> held_;
   absl::btree_map<HolderSet, size_t> holder_sets_;  // With how many ranges each has.

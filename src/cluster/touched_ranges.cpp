@@ -66,7 +66,7 @@ TouchedRanges TouchedRanges::renewed(const Layout& layout,
       if (!is_untouched(range->id)) touched.insert(range->id);
     }
   }
-  return {layout, touched, layout.ranges().rbegin()->first};
+  return {layout, touched, layout.ranges().back().first};
 }
 
 std::vector<RangeId> TouchedRanges::ids() const {

@@ -12,16 +12,16 @@ class CellKeys {
     uint64_t digest = 0;  // By which two nodes can tell that they mean the same keys.
   };
 
-  explicit CellKeys(ClusterView& view);
+  explicit CellKeys(const ClusterView& view) : view_(view) {}
 
   std::shared_ptr<const Held> of(CellId cell);
 
  private:
-  void forget(const LayoutChange* change);
+  void follow_layout();
 
   const ClusterView& view_;
+  std::pair<Epoch, size_t> version_;  // Of the spans, and how many tables there were.
   std::map<CellId, std::shared_ptr<const Held>> known_;
-  std::shared_ptr<void> listening_;
 };
 
 }  // namespace chunkwise

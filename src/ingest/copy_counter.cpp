@@ -87,13 +87,11 @@ Task<uint64_t> CopyCounter::count_short_ranges() {
   const TableKeys at_risk(std::move(intervals));
   uint64_t count = 0;
   size_t seen = 0;
-  for (auto next = layout.ranges().begin(); next != layout.ranges().end();) {
-    const Range& range = next++->second;
-    count += at_risk.of(range.table).overlaps(range.keys) || are_too_few(whole_copies(range, roll));
-    if (++seen % kRangesInOneTurn != 0) continue;
-    const RangeId last = range.id;
-    co_await env_.yield();
-    next = layout.ranges().upper_bound(last);
+  for (RangeId last; const Range* range = layout.range_after(last);) {
+    last = range->id;
+    count +=
+        at_risk.of(range->table).overlaps(range->keys) || are_too_few(whole_copies(*range, roll));
+    if (++seen % kRangesInOneTurn == 0) co_await env_.yield();
   }
   co_return count;
 }

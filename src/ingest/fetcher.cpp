@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "ingest/chunk_holder.h"
+#include "ingest/offers.h"
 #include "ingest/offload.h"
 #include "ingest/transfer.h"
 
@@ -209,6 +210,12 @@ ReadFeed Fetcher::feed_request(Epoch after, Epoch through, Duration wait) const 
   return {after, through, settings_.delivery_bytes, static_cast<uint32_t>(wait / 1ms)};
 }
 
+ReadFeed Fetcher::relay_request(Epoch after, Duration wait) const {
+  ReadFeed request = feed_request(after, kLastEpoch, wait);
+  request.brief_up_to = largest_relayed(view_.layout(), settings_);
+  return request;
+}
+
 Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKeys only) {
   ReadFeed request = feed_request(after, through, wait);
   request.only = std::move(only);
@@ -216,7 +223,27 @@ Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKe
 }
 
 Task<Feed> Fetcher::read_feed_as_relay(Epoch after, Duration wait) {
-  return call_for_feed(feed_request(after, kLastEpoch, wait), /*as_relay=*/true);
+  return call_for_feed(relay_request(after, wait), /*as_relay=*/true);
+}
+
+Task<> Fetcher::describe_unfetched(Delivery& delivery) {
+  const uint64_t largest = largest_relayed(view_.layout(), settings_);
+  std::map<ChunkId, ChunkInfo*> brief;
+  ReadFeed request{kLastEpoch, {}, UINT64_MAX};
+  for (DeliveredWrite& write : delivery.writes) {
+    auto* chunk = std::get_if<CommittedChunk>(&write.content);
+    if (chunk == nullptr || chunk->info.kind == ChunkKind::kLoadPart || chunk->info.bytes > largest)
+      continue;
+    brief[chunk->info.id] = &chunk->info;
+    request.after = std::min(request.after, write.epoch.previous());
+    request.through = write.epoch;
+  }
+  if (brief.empty()) co_return;
+  CW_PROBE("ingest.touched_ranges_asked_for");
+  for (CommittedChunk& chunk : (co_await call_for_feed(request, /*as_relay=*/true)).chunks) {
+    if (brief.contains(chunk.info.id))
+      brief.at(chunk.info.id)->touched = std::move(chunk.info.touched);
+  }
 }
 
 Task<Feed> Fetcher::call_for_feed(ReadFeed request, bool as_relay) {
@@ -247,7 +274,7 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   const size_t seat = 2 * view_.cell().value + (!relays.empty() && relays.front() == view_.self());
   const Address follower = followers[seat % followers.size()];
   auto feed = co_await attempt(
-      env_.rpc().call(follower, feed_request(after, kLastEpoch, kWait), 2 * kWait));
+      env_.rpc().call(follower, relay_request(after, kWait), 2 * kWait));
   if (feed && feed->horizon.epoch > after && co_await attempt(log_.follow(feed->history))) {
     CW_PROBE("ingest.feed_from_follower");
     co_return feed.take();

@@ -30,11 +30,14 @@ class Fetcher {
   // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
   // Throws kStale if `after` has been trimmed.
   Task<Feed> read_feed(Epoch after, Epoch through, Duration wait, TableKeys only = {});
-  // The same for a whole cell, straight from a member.
+  // The same for a whole cell, straight from a member. Chunks that a relay fetches come brief.
   Task<Feed> read_feed_as_relay(Epoch after, Duration wait);
   // The same from one of the log's followers, which spares its leader. None if that one has no new
   // epoch at once.
   Task<std::optional<Feed>> read_feed_from_follower(Epoch after);
+  // Puts the touched ranges back in the brief chunks that are still named. Without them, every
+  // replica within their bounds would stop.
+  Task<> describe_unfetched(Delivery& delivery);
   // Replaces the named chunks, up to `largest` bytes each, by their slices. A load's parts stay
   // named, and so does a chunk that no holder could supply, which then delays only its own keys.
   Task<Delivery> fetch(Delivery delivery, const TableKeys& keys, uint64_t largest = UINT64_MAX);
@@ -46,6 +49,7 @@ class Fetcher {
   class Gathering;
 
   ReadFeed feed_request(Epoch after, Epoch through, Duration wait) const;
+  ReadFeed relay_request(Epoch after, Duration wait) const;
   Task<Feed> call_for_feed(ReadFeed request, bool as_relay);
   // Every part of the reply is slices.
   Task<ReadSlices::Reply> read_slices(Address holder, ReadSlices request, Duration timeout);

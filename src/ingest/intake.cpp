@@ -21,7 +21,7 @@ constexpr size_t kLookUpsInOneTurn = 8192;
 Task<TouchedRanges> find_touched(Env& env, const Layout& layout, const ChunkBatches& batches) {
   if (layout.ranges().empty()) co_return TouchedRanges();
   // Ranges that are made meanwhile may miss some of the keys.
-  const RangeId newest = layout.ranges().rbegin()->first;
+  const RangeId newest = layout.ranges().back().first;
   std::set<RangeId> ids;
   size_t look_ups = 0;
   for (const auto& [table, batch] : batches) {

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kKeptFor = 5s;
 constexpr Duration kLatest = 30ms;  // An offer that comes later than its commit.
-constexpr Duration kPausePerMessage = 800us;
+// Offers take at most this part of a relay's thread.
+constexpr double kShareOfThread = 0.3125;
 constexpr size_t kMostBeingCut = 64;
 constexpr size_t kMostKept = 1 << 16;
 
@@ -77,7 +78,8 @@ Task<> Offers::cut(ChunkInfo chunk, Bytes stored) {
 
 // However many chunks there are, a relay sends each other one a message only so often.
 Duration Offers::gap() const {
-  return 2 * std::ssize(view_.layout().cells()) * kPausePerMessage;
+  const int64_t relays = 2 * std::ssize(view_.layout().cells());
+  return std::chrono::duration_cast<Duration>(relays * settings_.message_cost / kShareOfThread);
 }
 
 Task<> Offers::send_forever() {

@@ -22,7 +22,7 @@ constexpr Duration kWaitForWanted = 50ms;
 // whole core on a busy log, and costs a small cell almost no delay.
 constexpr Duration kPausePerMessage = 250us;
 // The leader has other work, and so answers less often than its followers do.
-constexpr Duration kLeaderPausePerRelay = 1ms;
+constexpr int kLeaderPauses = 4;
 
 }  // namespace
 
@@ -159,6 +159,7 @@ Task<> Relay::fetch_round(Feed feed, bool from_leader) {
   const size_t sources = take_offers(delivery, *round.cell);
   delivery = co_await fetcher_.fetch(std::move(delivery), round.cell->keys,
                                      largest_relayed(view_.layout(), settings_));
+  co_await attempt(fetcher_.describe_unfetched(delivery));
   const uint64_t bytes = delivery.memory_bytes();
   round.delivery = co_await offload_if_large(env_, bytes, [whole = std::move(delivery)]() mutable {
     whole.merge_slices();
@@ -179,7 +180,7 @@ Task<> Relay::fetch_round(Feed feed, bool from_leader) {
   const size_t nodes = std::min(view_.cell_size(), kSmallCell);
   const size_t other_relays = 2 * (std::max<size_t>(view_.layout().cells().size(), 1) - 1);
   co_await env_.sleep_until(started + (nodes + sources) * kPausePerMessage +
-                            other_relays * (from_leader ? kLeaderPausePerRelay : kPausePerMessage));
+                            other_relays * (from_leader ? kLeaderPauses : 1) * settings_.message_cost);
 }
 
 size_t Relay::take_offers(Delivery& delivery, const CellKeys::Held& cell) {

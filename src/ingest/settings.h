@@ -21,6 +21,9 @@ struct IngestSettings {
   uint64_t relay_cache_bytes = uint64_t{64} << 20;
   uint64_t chunk_expiry_epochs = 10'000;
   Duration orphan_after = 1min;
+  // About what a message takes from a node's thread, which paces those that grow with the cells.
+  // This is for one core, which a tunnel and the jobs may share. It follows from the cores.
+  Duration message_cost = 250us;
   uint32_t max_writers = 20'000;
 
   void declare(Settings& settings);

@@ -8,6 +8,8 @@ namespace {
 
 // What a node, its zygote, a driver and a worker need before any job has grown.
 constexpr uint64_t kLeastNodeMemory = 256 << 20;
+// With so many, the node's thread has a core to itself, and a message costs it about 30 µs.
+constexpr uint32_t kCoresThatSpareThread = 8;
 
 void fit_to_memory(ServerSettings& values) {
   uint64_t& node = values.node_memory_bytes;
@@ -47,6 +49,7 @@ ServerSettings ServerSettings::from(const std::vector<std::string>& assignments)
   }
   check_logging(values.log_format, values.log_level);
   fit_to_memory(values);
+  values.store.ingest.message_cost /= std::min(usable_cores(), kCoresThatSpareThread);
   return values;
 }
 

@@ -200,7 +200,7 @@ TEST(Plan, WithNoSpareAHolderIsGivenUpLateAndTakenBackWhenItReturns) {
   EXPECT_THAT(world.plan(), IsEmpty());
   world.conditions.clear();
   ASSERT_TRUE(world.settle());
-  EXPECT_EQ(world.layout.ranges().begin()->second.holders.size(), 3U);
+  EXPECT_EQ(world.layout.ranges().front().second.holders.size(), 3U);
 }
 
 TEST(Plan, AHolderThatCannotMendItsCopyIsReplaced) {

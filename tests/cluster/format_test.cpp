@@ -127,7 +127,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
                    absl::HexStringToBytes(std::string(kStored.at("state, format 2"))));
   EXPECT_EQ(restored.save(), state.save());
 
-  const Range& range = state.layout().ranges().begin()->second;
+  const Range& range = state.layout().ranges().front().second;
   const Bytes give_up =
       encode_command(GiveUpRanges{kTable, {{range.id, range.version, KeySet(range.keys)}}});
   state.apply({state.horizon().epoch.next()}, {&give_up, 1});

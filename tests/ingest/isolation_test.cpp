@@ -190,7 +190,7 @@ TEST_F(ChunkOnDeadNodes, OtherLayoutsThanTheWritersMissNoneOfItsRanges) {
   const Layout newer = split(350);
   const TouchedRanges touched(
       writers, {writers.range_at(table, key(2)).id, writers.range_at(table, key(360)).id},
-      writers.ranges().rbegin()->first);
+      writers.ranges().back().first);
   const KeyInterval bounds{key(2), key(361)};
   for (const Layout* each : {&older, &writers, &newer}) {
     const KeySet keys(touched.within(*each, table, bounds));

@@ -37,7 +37,7 @@ Task<> Membership::join_by(Address sponsor, std::span<const Stamp> held) {
 
 Task<> Membership::adopt(WholeLayout whole) {
   co_await node_.log.follow(whole.history);
-  node_.view.reset(whole.layout, whole.horizon);
+  node_.view.reset(decode<LayoutChange>(std::exchange(whole.layout, {})), whole.horizon);
 }
 
 Task<> Membership::require_history(std::span<const Stamp> held, Time deadline) {

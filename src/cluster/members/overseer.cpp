@@ -128,7 +128,7 @@ Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
                 request.at_least);
   }
   co_await wait_to_send(state_.layout().nodes().size() + state_.layout().ranges().size());
-  co_return WholeLayout{state_.horizon(), state_.layout().as_change(), member_.applied()};
+  co_return co_await pack_layout(env_, state_.horizon(), state_.layout().freeze(), member_.applied());
 }
 
 // Every cell asks for a large epoch at the same moment, and the log's heartbeats must get through.

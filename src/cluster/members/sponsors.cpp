@@ -58,7 +58,7 @@ Sponsors::Sponsors(Env& env, ClusterView& view, const LogClient& log, PeerHealth
   });
   service_.serve<ReadView>([this](ReadView request) -> Task<WholeLayout> {
     co_await with_timeout(kLongestWait, view_.reach(request.at_least));
-    co_return WholeLayout{view_.horizon(), view_.layout().as_change(), log_.seen()};
+    co_return co_await pack_layout(env_, view_.horizon(), view_.layout().freeze(), log_.seen());
   });
 }
 

@@ -59,8 +59,9 @@ Feed ClusterState::read_feed(const ReadFeed& request) const {
        chunk != writes_.chunks.end() && chunk->epoch <= through; ++chunk) {
     if (!request.only.empty() && !request.only.overlaps(chunk->info.bounds)) continue;
     feed.chunks.push_back(*chunk);
+    if (chunk->info.bytes <= request.brief_up_to) feed.chunks.back().info.touched = {};
     bytes += bytes_of(*chunk, ChunkKind::kBatches) + bytes_of(*chunk, ChunkKind::kParked);
-    described += chunk->info.described_bytes();
+    described += feed.chunks.back().info.described_bytes();
     if (bytes >= request.max_bytes || described >= kFeedBytes) through = chunk->epoch;
   }
   // Replicas that wait for a chunk ask for its epoch alone.

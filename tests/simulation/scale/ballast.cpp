@@ -3,7 +3,6 @@
 namespace chunkwise::simulation {
 namespace {
 
-constexpr size_t kBatchRecords = 64;
 constexpr size_t kPageRecords = 16;
 constexpr size_t kCompression = 3;  // That of the benchmark's records.
 constexpr Duration kPatience = 60s;
@@ -52,11 +51,11 @@ Task<> Ballast::stage_share(size_t machine, size_t range_bytes) {
   }
 }
 
-WriteBatch Ballast::scattered_batch(size_t bytes) {
+WriteBatch Ballast::scattered_batch(size_t count, size_t bytes) {
   RecordBatch records = RecordBatch::with_all_columns(world_.schema);
-  while (records.size < kBatchRecords) {
+  while (records.size < count) {
     const auto range = static_cast<int64_t>(world_.random().below(ranges_));
-    add_record(records, range, bytes / kBatchRecords);
+    add_record(records, range, bytes / count);
   }
   return WriteBatch::make(world_.schema, std::move(records));
 }

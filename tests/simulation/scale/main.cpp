@@ -6,6 +6,7 @@
 #include "simulation/scale/trial.h"
 
 int main(int argc, char** argv) {
+  using chunkwise::Duration;
   using chunkwise::simulation::Trial;
   chunkwise::simulation::TrialOptions options;
   std::vector<std::string> phases{"load", "rest", "jobs", "writes", "kill-relay", "kill-leader"};
@@ -17,6 +18,7 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many nodes the others are told of");
   app.add_option("--domains", options.domains)->check(CLI::Range(3, 1000));
   app.add_option("--direct-nodes", options.store.cluster.direct_nodes, "As the setting");
+  app.add_option("--cell-size", options.store.cluster.cell_size, "As the setting");
   app.add_option("--max-untrimmed-bytes", options.store.cluster.max_untrimmed_bytes,
                  "As the setting");
   bool keeps_ranges = false;
@@ -36,6 +38,7 @@ int main(int argc, char** argv) {
   app.add_option("--ranges-per-node", options.ranges_per_node)->check(CLI::Range(0.1, 100.0));
   app.add_option("--range-bytes", options.range_bytes, "What the load puts in each range");
   app.add_option("--batches", options.rates.batches, "Writes a second");
+  app.add_option("--batch-records", options.rates.batch_records)->check(CLI::PositiveNumber);
   app.add_option("--batch-bytes", options.rates.batch_bytes);
   app.add_option("--jobs", options.rates.jobs, "Scans of the whole table, a second");
   app.add_option("--patience", options.patience, "Seconds for the first attempt at a request");
@@ -47,6 +50,8 @@ int main(int argc, char** argv) {
     options.balance.merge_after = std::chrono::hours(24);
     options.balance.spread_bytes = 4 * options.range_bytes;
   }
+  Duration& cost = options.store.ingest.message_cost;
+  cost = std::chrono::duration_cast<Duration>(cost * std::clamp(options.slowness, 0.125, 1.0));
   spdlog::set_level(spdlog::level::off);
   try {
     Trial(options).run(phases);

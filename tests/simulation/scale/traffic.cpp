@@ -28,7 +28,7 @@ Rows rows_of(const JobOutcome& outcome) {
 
 Traffic::Waits Traffic::run(Rates rates, Duration length) {
   started_ = world_.simulator.now();
-  batch_bytes_ = rates.batch_bytes;
+  rates_ = rates;
   const double checked = std::min(rates.batches, kCheckedBatches);
   const Time end = world_.simulator.now() + length;
   world_.simulator.run([&]() -> Task<> {
@@ -119,7 +119,7 @@ Task<> Traffic::write_ballast(Time first, Duration gap, Time end) {
     co_await world_.env().sleep_until(due);
     const WriteRequest request{ballast_.table(),
                                {WriterId{++writers_}, 1, world_.model.newest()},
-                               ballast_.scattered_batch(batch_bytes_)};
+                               ballast_.scattered_batch(rates_.batch_records, rates_.batch_bytes)};
     co_await insist(
         [request](Server& server, Time deadline) { return server.store.write(request, deadline); },
         waits_.writes, due);

@@ -13,6 +13,7 @@ class Traffic {
     double batches = 0;  // A second.
     double jobs = 0;
     size_t batch_bytes = 0;  // Of those that go to the ballast, as most do.
+    size_t batch_records = 64;
     size_t in_flight = 0;    // Further jobs, each of which begins when another ends.
   };
 
@@ -49,7 +50,7 @@ class Traffic {
   Duration first_patience_;
   uint64_t writers_ = 0;
   std::set<int64_t> used_keys_;
-  size_t batch_bytes_ = 0;
+  Rates rates_;
   Time started_;
   Waits waits_;
   TaskGroup requests_;
