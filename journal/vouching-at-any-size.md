@@ -1,49 +1,50 @@
-# Vouching whose cost does not grow (a design; not built)
+# A write whose cost does not grow
 
-**Problem.** Before a write is stored, one holder of each of its ranges vouches for its replica ([loss-307](bugs/loss-307-a-write-before-a-loss-is-noticed.md)). A batch of random keys touches
-hundreds of nodes, so an independent reviewer (a model) counted 570 messages a batch on 1,000 simulated nodes. That breaks I8. It also puts every cell on every write's path, so one slow cell slows all writes, whatever credit does.
-All other figures here are arithmetic.
+**Problem.** Before a write was stored, one holder of each of its ranges vouched for its replica ([loss-307](bugs/loss-307-a-write-before-a-loss-is-noticed.md)). A batch of random keys touches
+hundreds of nodes. On [498 machines](where-the-time-goes.md) that was 175 of a node's 211 messages a second, and writes took 100 / 320 ms against a p99 of 50. It broke I8, and put every cell on every write's path.
 
-**What must hold.** A write that is acknowledged after all of its range's disks were lost must not go when the range is given up, however soon after the loss it came.
+**What must hold.** A write that is sent after all of its range's disks were lost must not be acknowledged and then go when the range is given up, however soon after the loss it came.
 
-## What is possible
+## Options
 
-A design can refuse such a write, or keep it.
+A design can refuse such a write, or keep it. To refuse it, word from a holder of each range must have been sent after the write arrived. No lease can stand in, since a disk does not wait for one to end.
 
-To **refuse** it, word from a holder of each range must have been sent after the write arrived. No lease can stand in, since a disk does not wait for one to end. A batch that touches every cell then needs word from
-about a third of all nodes. That cannot be made smaller, but it can be *shared*: all writes that arrive in the same 20 ms can use the same word. Today only those on one node share it.
+| design | messages | verdict |
+|---|---|---|
+| ask for each write | about 1,350 a batch on 8,000 nodes | the old way |
+| a bare lease | none | reopens loss-307 |
+| roll calls: every 20 ms one tree of questions, which all commits share | 33 a second for a plain node | **not built.** An earlier version of this page advised it. But it starts when the commit arrives, so it is in series with storing, and three levels of fan-out at 0.32 ms a message come to about 40 ms. That is arithmetic. Every write would also still wait for the slowest of 2,700 nodes |
+| empty the keys as of the last epoch that a holder reported, and let new replicas catch up from there | none | **unsound.** A disk has more than its node last reported. If it turns up again, its epoch is above the emptying, so it passes for a new replica and disagrees with the others |
+| **empty the keys as before, and commit the later writes again** | none | built. Replicas, trimming and delivery are unchanged |
 
-To **keep** it, giving up must spare it. That costs no message, but an update cannot be kept, as it needs the record that is lost.
+## How it works
 
-| design | messages | added to a write | what changes |
-|---|---|---|---|
-| today | about 1,350 a batch on 8,000 nodes | two round trips, before storing | |
-| a bare lease | none | nothing | reopens loss-307. Ruled out |
-| **A. roll calls**, shared by all writes | 33 a second for a plain node, at any size and rate | up to 20 ms and three round trips, beside storing | no promise, format or test |
-| **B. a lease, and a give-up that keeps later writes** | none, but updates still ask | nothing | the stored emptying, trimming, and the tests of loss-307 |
+Puts and deletes that would need over three holders ask none, and the log marks their chunk. A holder that has lost its disk can sync nothing more, so the trim either waits or parks the range, and the chunk stays.
+[Giving up](../docs/store.md#lost-ranges) replays the marked writes, and commits the records with the emptying. Narrow writes, updates, loads and clusters of up to nine nodes ask as before, so no test of loss-307 changed.
 
-## A. Roll calls
+| question | answer, and why |
+|---|---|
+| why the next epoch? | A replica's epoch alone says which side of an emptying it is on, so new ones must start empty at it. The one snapshot between is refused, or it would lack acknowledged writes |
+| a write that commits meanwhile | The log refuses the give-up if one came after it was planned, and refuses a write that comes later in its epoch |
+| commit the slices again, or their result? | The result. A put and its delete, stored anew after a purge, would put the erased record back on disks |
+| which writes? | All from the first marked one, since a narrow delete may follow a wide put. Nobody knows when the loss was, so some from before it are kept too |
+| a load that was lost with the range | It may have replaced or deleted kept records, so they are dropped if they committed before it was staged. Its commit's epoch would be too late: the load may be vouched for, the disks lost, and a write get in ahead of its commit. My first bound, the epoch that the stager had seen, was too early, as its view lags |
+| a chunk that is lost too | It is skipped, once each holder has said so or is named with `--gone`. Its keys may then have an earlier value |
 
-1. The node that passes commands on (`cluster/log_route.h`) sees every commit. It starts a numbered roll call whenever commits wait and the last began 20 ms ago.
-2. It asks one node of each cell, through about 16 go-betweens when there are over 32 cells. That node asks holders that together have all of the cell's ranges, and others for any that are late or say no.
-   The question is "all that layout version V gives you?", which the node can answer from one flag, and the answer lists only exceptions. So no message names a range in the usual case.
-3. A commit goes on once a roll call that began after it arrived has covered the cells that it touches, with no exception among its keys. Otherwise its intake node asks as it does today, and gives today's error.
+## Figures
 
-The chunk is stored by then, so a refused write leaves an orphan, which is already cleaned up. Small clusters, and batches that touch few holders, keep today's way, which is cheaper for them.
-Its weakness is that every write still waits for the slowest cell, and the p99 of the slowest of 250 cells may miss 50 ms.
+`simulate_scale NODES writes writes both --batches NODES/2 --batch-bytes 32000 --patience 2`, on one-core nodes at 0.32 ms a message, one seed. Writes are p50 / p99 in ms from when they were due.
+The stock batch has only 64 records, which understates the old cost. "After" also has the [shorter feed](nothing-grows-on-a-loop.md).
 
-## B. Keeping later writes
+| | 500 before | after | 1,000 before | after |
+|---|--:|--:|--:|--:|
+| the first 3 s, with no connection yet | 523 / 826 | 37 / 253 | 1,873 / 2,940 | 93 / 557 |
+| the next 3 s | 48 / 138 | 34 / 54 | 270 / 721 | 52 / 128 |
+| a plain node's messages a second then | 82 | 15 | 86 | 14 |
+| its peers | 50 | 3 | 72 | 3 |
+| with ten jobs a second | 45 / 122 | 31 / 88 | 101 / 455 | 48 / 133 |
 
-A range's lease is the leader's census, as now. Let L be the newest epoch that any of its holders reported. A write that was acknowledged after the loss has an epoch above L, and is in intake chunks.
+**Tests.** `tests/ingest/kept_writes_test.cpp`; its test under load passed 400 seeds. Half of the simulator's scenarios now ask no holder for any put, and those that give up ranges keep their writes.
+On 24 processes, 13 were killed and wiped under a writer. It had 49 more batches acknowledged, two ranges were given up in 0.5 s, and every record of the 49 was there.
 
-1. Trimming must never pass L for that range without parking its slices. It does not today, but every rule that trims past a silent holder must keep that so.
-2. `GiveUpRanges` empties the keys *as of L*, not as of its own epoch. Holders make empty replicas at L, and catch up from the chunks. Snapshots before the give-up stay refused.
-3. Catching up skips a chunk that no holder has, and updates without a record. The log cannot tell which of those were acknowledged after the loss, so updates must go on asking, and so must loads.
-4. A batch at or below L that had other ranges too is cut in two by the give-up, as today.
-
-The promise that giving up "acts as one batch that deletes them" becomes "deletes what the lost copies had". `LostRange.TakesNoWriteFromTheMomentThatItsDisksAreLost` expects a refusal, and B would acknowledge. So B needs those
-tests replaced by ones as strict, which read the write back after the give-up, and somebody else to check them. Stored logs need the old command to replay as it did.
-
-## Advice
-
-Build A first. It changes nothing that a user or a stored folder can see, and updates need it under B as well. Build B only if A's wait misses the target, or to take slow cells off the path.
+**What is left.** Updates still cost what every write did. They could go unvouched at the price of a weaker promise, since the update of a lost record is lost with it.

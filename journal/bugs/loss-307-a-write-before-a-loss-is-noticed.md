@@ -10,7 +10,7 @@
 The replica must have all the keys, have caught up since its node started, and wait for no missing chunk. A node vouches for its own replicas without a message. Writes that overlap share their questions.
 
 **Tried.** Asking many holders through their cells' relays filled those: among 80 simulated nodes the median write took 627 ms, and `simulate_scale` failed. Each node now asks the one in its own seat of each cell.
-Keeping such writes when the range is given up was not built: an update needs the record that is lost.
+Wide puts and deletes are now [kept when the range is given up](../vouching-at-any-size.md), and ask nobody.
 
 **Tests.** `test_a_range_takes_no_write_before_its_loss_is_noticed`, and in `lost_range_test.cpp` the two `TakesNo...FromTheMoment...` and `IsNoticedAtOnceWhenQuestionsArePassedOn`.
 `Retries.IntakeChunksCompleteReplicasWhoseRelaysHaveStopped` had a write acknowledged while all three holders were paused, which nothing tells from this bug. It now pauses them once the write is let in.

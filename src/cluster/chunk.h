@@ -76,9 +76,16 @@ struct CommittedChunk {
   ChunkInfo info;
   Epoch epoch;
   std::vector<uint32_t> skipped;  // Batches that are not part of it, by rising index.
+  bool is_unvouched = false;      // Some of its ranges may have been lost before it was sent.
+  Epoch staged;                   // Of a load's part. Holders vouched for its ranges after that.
 
   ChunkRef ref() const { return {info.id, epoch}; }
-  CW_FIELDS(info, epoch, skipped)
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(info, epoch, skipped);
+    if (archive.format() > 4) archive(is_unvouched, staged);
+  }
 };
 
 }  // namespace chunkwise

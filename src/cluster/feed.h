@@ -67,7 +67,8 @@ struct WholeLayout {
 };
 
 // It is encoded on another thread, as that can take a quarter of a second.
-inline Task<WholeLayout> pack_layout(Env& env, Horizon horizon, FrozenLayout layout, Stamp history) {
+inline Task<WholeLayout> pack_layout(Env& env, Horizon horizon, FrozenLayout layout,
+                                     Stamp history) {
   return env.offload(
       [horizon, layout = std::move(layout), history]() mutable {
         return WholeLayout{horizon, encode(std::move(layout).as_change()), history};

@@ -199,14 +199,15 @@ std::vector<const Range*> Layout::ranges_held_by(
 
 void Layout::require_not_emptied(TableId table, const KeyInterval& keys, Epoch snapshot) const {
   for (const Emptying& emptying : emptyings_ | std::views::reverse) {
-    if (emptying.epoch <= snapshot) return;
-    if (emptying.table != table) continue;
+    if (emptying.epoch < snapshot) return;
+    if (emptying.table != table || emptying.first_snapshot() <= snapshot) continue;
     for (const KeyInterval& lost : emptying.keys.intervals()) {
       if (!lost.overlaps(keys)) continue;
       throw Error(ErrorCode::kSnapshotExpired,
                   "snapshot {} of {} cannot be read: its keys {} were lost, and have been given "
                   "up. Use snapshot {} or a newer one",
-                  snapshot, tables_.at(table).name, describe(table, lost), emptying.epoch);
+                  snapshot, tables_.at(table).name, describe(table, lost),
+                  emptying.first_snapshot());
     }
   }
 }

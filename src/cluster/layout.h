@@ -155,8 +155,15 @@ struct Emptying {
   Epoch epoch;
   TableId table;
   KeySet keys;
+  bool keeps_some = false;  // Records, which are back in the next epoch. Only that may be read.
 
-  CW_FIELDS(epoch, table, keys)
+  Epoch first_snapshot() const { return keeps_some ? epoch.next() : epoch; }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(epoch, table, keys);
+    if (archive.format() > 4) archive(keeps_some);
+  }
 };
 
 // A name for a snapshot, at which its owner's tables stay readable for as long as the tag stands.

@@ -529,7 +529,8 @@ LayoutChange LayoutRules::operator()(const GiveUpRanges& give_up) const {
     change.removed_ranges.push_back(range.id);
     change.ranges.push_back(std::move(range));
   }
-  change.emptyings.push_back({epoch, give_up.table, KeySet(std::move(emptied))});
+  change.emptyings.push_back(
+      {epoch, give_up.table, KeySet(std::move(emptied)), !give_up.kept.empty()});
   return change;
 }
 

@@ -69,6 +69,11 @@ TouchedRanges TouchedRanges::renewed(const Layout& layout,
   return {layout, touched, layout.ranges().back().first};
 }
 
+bool TouchedRanges::may_include(const std::set<RangeId>& ranges) const {
+  return steps_.empty() || ranges.upper_bound(newest_) != ranges.end() ||
+         std::ranges::any_of(ids(), [&](RangeId id) { return ranges.contains(id); });
+}
+
 std::vector<RangeId> TouchedRanges::ids() const {
   std::vector<RangeId> ids;
   RangeId last;

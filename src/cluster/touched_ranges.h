@@ -25,6 +25,9 @@ class TouchedRanges {
   TouchedRanges renewed(const Layout& layout, const std::map<TableId, KeyInterval>& bounds,
                         const std::deque<LayoutChange>& changes) const;
 
+  // False if it has no records for any of these, which must exist now.
+  bool may_include(const std::set<RangeId>& ranges) const;
+
   // About how many ranges it lists. None if the bounds say as much.
   size_t listed() const { return steps_.size(); }
   size_t described_bytes() const { return steps_.size() * sizeof(Step); }

@@ -273,8 +273,7 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   const auto relays = view_.relays_of(view_.cell());
   const size_t seat = 2 * view_.cell().value + (!relays.empty() && relays.front() == view_.self());
   const Address follower = followers[seat % followers.size()];
-  auto feed = co_await attempt(
-      env_.rpc().call(follower, relay_request(after, kWait), 2 * kWait));
+  auto feed = co_await attempt(env_.rpc().call(follower, relay_request(after, kWait), 2 * kWait));
   if (feed && feed->horizon.epoch > after && co_await attempt(log_.follow(feed->history))) {
     CW_PROBE("ingest.feed_from_follower");
     co_return feed.take();

@@ -36,6 +36,14 @@ Task<TouchedRanges> find_touched(Env& env, const Layout& layout, const ChunkBatc
   co_return TouchedRanges(layout, ids, newest);
 }
 
+uint64_t byte_size_of(const ChunkBatches& batches) {
+  uint64_t bytes = 0;
+  for (const TableBatch& each : batches) {
+    bytes += each.batch->byte_size();
+  }
+  return bytes;
+}
+
 Error overtaken_by_purge_error() {
   return {ErrorCode::kUnavailable, "a purge overtook the write"};
 }
@@ -126,7 +134,7 @@ Task<> Intake::wait_for_load(TableId table, Epoch held_in, Time deadline) {
 Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t bytes,
                                       Time deadline, Time patient_until, Epoch offsets_read_at) {
   // In this order, so that writes to a range that is down or behind leave the room to others.
-  co_await wait_until_writable(batch, deadline);
+  const bool is_vouched = co_await wait_until_writable(batch, deadline);
   const Clearance cleared = clearance();
   // A repeat would put records back on the disks that a purge has erased since.
   const TableInfo* table = view_.layout().table(batch.table);
@@ -139,7 +147,8 @@ Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t
   co_await credits_.pace(batch.table, bytes, deadline);
   const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
   Future<BatchOutcome> decided =
-      queue_.emplace_back(std::move(info), batch, bytes, deadline, patient_until, cleared)
+      queue_
+          .emplace_back(std::move(info), batch, bytes, deadline, patient_until, cleared, is_vouched)
           .outcome.future();
   queued_bytes_ += bytes;
   arrived_.notify();
@@ -153,6 +162,15 @@ Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t
   throw credits_.refusal();
 }
 
+Task<StoredChunk> Intake::store_again(ChunkKind kind, ChunkBatches batches) {
+  const ChunkInfo info{.id = ChunkId{env_.random().nonzero()}, .kind = kind, .expiry = expiry()};
+  const uint64_t bytes = byte_size_of(batches);
+  StoreChunk chunk = co_await offload_if_large(
+      env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
+  ChunkSpreader spreader(env_, view_, health_, nearby_nodes(view_), std::move(chunk), {});
+  co_return co_await spreader.reach_majority(env_.now() + 2s + 4 * transfer_allowance(bytes));
+}
+
 Task<Semaphore::Permit> Intake::admit(uint64_t bytes, Time deadline) {
   std::optional<Semaphore::Permit> room = memory_.try_acquire(bytes);
   if (!room && memory_.waiting() < kMaxWaitingWrites) {
@@ -164,7 +182,7 @@ Task<Semaphore::Permit> Intake::admit(uint64_t bytes, Time deadline) {
               env_.address());
 }
 
-Task<> Intake::wait_until_writable(const TableBatch& batch, Time deadline) {
+Task<bool> Intake::wait_until_writable(const TableBatch& batch, Time deadline) {
   // Chunks that are stored while the log is down would pile up on the holders, as orphans.
   if (log_in_doubt_) {
     note_epoch((co_await log_.read_index(deadline)).epoch);
@@ -179,8 +197,14 @@ Task<> Intake::wait_until_writable(const TableBatch& batch, Time deadline) {
   const Time end = std::max(deadline, env_.now() + kLeastTimeForChunk);
   for (Backoff backoff(5ms, 100ms); true;) {
     std::optional<Error> error = obstacle(batch);
+    // An update could not be kept without its record. And `obstacle` needs the leader's word.
+    if (!error && !batch.batch->is_update() && view_.has_relays() && view_.knows_health() &&
+        replicas_.needs_more_holders(batch.table, next_key, settings_.most_holders_asked)) {
+      CW_PROBE("ingest.write_unvouched");
+      co_return false;
+    }
     if (!error) error = co_await replicas_.objection(batch.table, next_key, end);
-    if (!error) co_return;
+    if (!error) co_return true;
     if (env_.now() >= deadline) throw obstacle(batch).value_or(*error);
     co_await env_.sleep_until(std::min(deadline, env_.now() + backoff.next(env_.random())));
   }
@@ -308,10 +332,7 @@ Task<> Intake::require_no_repeat(const std::vector<Queued>& writes, Time deadlin
 
 Task<StoreChunk> Intake::pack(ChunkBatches batches) {
   ChunkInfo info{.id = ChunkId{env_.random().nonzero()}};
-  uint64_t bytes = 0;
-  for (const TableBatch& each : batches) {
-    bytes += each.batch->byte_size();
-  }
+  const uint64_t bytes = byte_size_of(batches);
   info.touched = co_await find_touched(env_, view_.layout(), batches);
   co_return co_await offload_if_large(
       env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
@@ -322,6 +343,7 @@ Task<CommandResult> Intake::commit(StoredChunk chunk, const std::vector<Queued>&
   CommitChunk command{std::move(chunk.info), std::move(chunk.witnesses), {}, settings_.max_writers};
   for (const Queued& write : writes) {
     command.batches.push_back(write.info);
+    command.is_unvouched |= !write.is_vouched;
   }
   const bool is_patient =
       env_.now() < std::ranges::min(writes | std::views::transform(&Queued::patient_until));

@@ -34,6 +34,9 @@ class Intake {
   Task<Epoch> write(BatchInfo info, TableBatch batch, Time deadline, bool has_more_time,
                     Epoch offsets_read_at);
 
+  // Makes a chunk of records that the log has already taken, for a command that is to name it.
+  Task<StoredChunk> store_again(ChunkKind kind, ChunkBatches batches);
+
   // Room for `bytes` more in this node's memory. Throws kUnavailable at the deadline.
   Task<Semaphore::Permit> admit(uint64_t bytes, Time deadline);
   // What this node had heard of before it found that some records are no repeat of erased ones.
@@ -60,6 +63,7 @@ class Intake {
     Time deadline;
     Time patient_until;  // It then no longer waits for holds on its keys.
     Clearance cleared;
+    bool is_vouched = false;
     Promise<BatchOutcome> outcome;
   };
 
@@ -67,7 +71,8 @@ class Intake {
                                 Time patient_until, Epoch offsets_read_at);
   Task<> wait_for_load(TableId table, Epoch held_in, Time deadline);
   Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
-  Task<> wait_until_writable(const TableBatch& batch, Time deadline);
+  // Whether holders have vouched for its ranges.
+  Task<bool> wait_until_writable(const TableBatch& batch, Time deadline);
   std::optional<Error> obstacle(const TableBatch& batch) const;
   Task<> seal_forever();
   Task<> save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphore::Permit turn);

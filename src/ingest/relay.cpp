@@ -180,7 +180,8 @@ Task<> Relay::fetch_round(Feed feed, bool from_leader) {
   const size_t nodes = std::min(view_.cell_size(), kSmallCell);
   const size_t other_relays = 2 * (std::max<size_t>(view_.layout().cells().size(), 1) - 1);
   co_await env_.sleep_until(started + (nodes + sources) * kPausePerMessage +
-                            other_relays * (from_leader ? kLeaderPauses : 1) * settings_.message_cost);
+                            other_relays * (from_leader ? kLeaderPauses : 1) *
+                                settings_.message_cost);
 }
 
 size_t Relay::take_offers(Delivery& delivery, const CellKeys::Held& cell) {

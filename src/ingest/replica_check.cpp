@@ -45,6 +45,20 @@ void ReplicaCheck::use_own_host(ReplicaHost& host) {
   joined_ = view_.epoch();
 }
 
+bool ReplicaCheck::needs_more_holders(TableId table, const NextKey& next_key, size_t most) const {
+  const Layout& layout = view_.layout();
+  if (layout.table(table) == nullptr) return false;
+  std::set<NodeId> asked{view_.self()};
+  const auto is_asked = [&](const Holder& holder) { return asked.contains(holder.node); };
+  std::optional<Key> key = next_key({});
+  for (size_t count = 0; key && count < kRangesInOneTurn && asked.size() <= most + 1; ++count) {
+    const Range& range = layout.range_at(table, *key);
+    if (std::ranges::none_of(range.holders, is_asked)) asked.insert(range.holders.front().node);
+    key = range.keys.end ? next_key(*range.keys.end) : std::nullopt;
+  }
+  return key || asked.size() > most + 1;
+}
+
 Task<std::optional<Error>> ReplicaCheck::objection(TableId table, NextKey next_key, Time deadline) {
   const Layout& layout = view_.layout();
   for (std::optional<Key> key = next_key({}); key && layout.table(table) != nullptr;) {

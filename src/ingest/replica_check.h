@@ -1,8 +1,9 @@
 // Makes sure that the keys of a write still have a replica. A write is stored on other nodes than
 // its ranges' holders, and the cluster takes seconds to notice that those have lost their disks. So
-// one holder of each range must vouch for it, in answer to a question that was sent after the write
-// arrived. Writes share their questions, and many holders are asked through one node of each cell,
-// which is not a relay, as those are busy delivering. For the node's thread only.
+// one holder of each range vouches for it, in answer to a question that was sent after the write
+// arrived. Puts and deletes do without that where it would be dear, since giving a range up can
+// keep them (salvage.h). Loads and updates share their questions, and ask many holders through one
+// node of each cell, which is not a relay, as those are busy. For the node's thread only.
 #pragma once
 
 #include <deque>
@@ -38,6 +39,8 @@ class ReplicaCheck {
   // As soon as the node has joined.
   void use_own_host(ReplicaHost& host);
 
+  // Whether more than `most` other nodes would be asked. Few ranges are looked at if so.
+  bool needs_more_holders(TableId table, const NextKey& next_key, size_t most) const;
   // Names a range that no holder has vouched for by the deadline, if there is one.
   Task<std::optional<Error>> objection(TableId table, NextKey next_key, Time deadline);
 

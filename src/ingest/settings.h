@@ -25,6 +25,8 @@ struct IngestSettings {
   // This is for one core, which a tunnel and the jobs may share. It follows from the cores.
   Duration message_cost = 250us;
   uint32_t max_writers = 20'000;
+  // Puts and deletes go unvouched if they would need more; see replica_check.h. Only tests set it.
+  uint32_t most_holders_asked = 3;
 
   void declare(Settings& settings);
 };

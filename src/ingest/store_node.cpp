@@ -12,6 +12,7 @@
 #include "ingest/disk_watch.h"
 #include "ingest/loss_finder.h"
 #include "ingest/purger.h"
+#include "ingest/salvage.h"
 #include "ingest/subscriber.h"
 #include "ingest/trimmer.h"
 
@@ -52,8 +53,8 @@ struct StoreNode::Parts {
                       holder, *node.store, host},
                      node.settings.storage, node.settings.ingest),
           trimmer(node.env,
-                  {node.member, node.state, node.overseer.census(), node.view, node.client,
-                   node.fetcher, node.intake, node.health},
+                  {node.member, node.state, node.overseer.census(), node.client, node.fetcher,
+                   node.intake},
                   node.settings.cluster),
           purger(node.env, {node.view, node.log, node.member, node.state, *node.store, host,
                             *node.files, holder}),
@@ -123,6 +124,7 @@ struct StoreNode::Parts {
   Intake intake{
       env, {view, log, client, members, health, replicas}, settings.cluster, settings.ingest};
   BulkLoader loader{env, view, log, members, client, intake, health, replicas, settings.storage};
+  Salvage salvage{env, {view, log, client, fetcher, intake}, settings.ingest};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
   std::function<bool()> has_jobs = [] { return false; };
@@ -289,6 +291,11 @@ Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, C
   return parts_->on_two_logs(parts_->loader.commit(load, pages, deadline, std::move(change), fence,
                                                    publish, checked, std::move(sources)),
                              deadline);
+}
+
+Task<GiveUpRanges> StoreNode::keep_last_writes(GiveUpRanges command, std::set<NodeId> gone,
+                                               Time deadline) {
+  return parts_->salvage.complete(std::move(command), std::move(gone), deadline);
 }
 
 Task<LocalRead> StoreNode::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,

@@ -80,6 +80,9 @@ class StoreNode {
   // acknowledged. Throws kOutcomeUnknown.
   Task<> wait_for_second_log(Epoch epoch, Time deadline);
 
+  // The log refuses to give up ranges that have unvouched writes without this; see Salvage.
+  Task<GiveUpRanges> keep_last_writes(GiveUpRanges command, std::set<NodeId> gone, Time deadline);
+
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The
   // keys may span several ranges. Throws kStale if this node cannot serve them (ask another
   // holder), kSnapshotExpired, or kTimeout at the deadline.

@@ -72,9 +72,9 @@ Task<bool> Trimmer::trim_once() {
 Task<> Trimmer::repack(Trim& trim) {
   const TableKeys stuck = keys_of(node_.state.layout(), trim.stuck);
   Feed feed = co_await node_.fetcher.read_feed(trim.after, trim.through, 0ms);
-  const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), stuck);
+  const Delivery delivery = co_await node_.fetcher.gather(feed, stuck);
   trim.through = delivery.horizon.epoch;
-  co_await keep(trim, delivery);
+  co_await keep(trim, feed, delivery);
 }
 
 // True if it has divided a chunk.
@@ -95,17 +95,17 @@ Task<bool> Trimmer::divide_once() {
   const TableKeys keys = keys_of(layout, needy);
   Feed feed{state.horizon()};
   feed.chunks.push_back(*shared);
-  const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), keys);
+  const Delivery delivery = co_await node_.fetcher.gather(feed, keys);
   const auto is_fetched = [](const DeliveredWrite& write) {
     return std::holds_alternative<TableBatch>(write.content);
   };
   if (!std::ranges::all_of(delivery.writes, is_fetched)) co_return false;
-  co_await keep(trim, delivery);
+  co_await keep(trim, feed, delivery);
   co_await node_.client.submit(std::move(trim), env_.now() + 2s);
   co_return true;
 }
 
-Task<> Trimmer::keep(Trim& trim, const Delivery& delivery) {
+Task<> Trimmer::keep(Trim& trim, const Feed& feed, const Delivery& delivery) {
   node_.intake.note_epoch(node_.state.horizon().epoch);
   std::map<size_t, ChunkBatches> repacked;  // By their place in `trim.kept`.
   for (auto write = delivery.writes.begin(); write != delivery.writes.end();) {
@@ -120,6 +120,9 @@ Task<> Trimmer::keep(Trim& trim, const Delivery& delivery) {
       ++write;
       continue;
     }
+    const bool is_unvouched = std::ranges::any_of(
+        std::ranges::equal_range(feed.chunks, epoch, {}, &CommittedChunk::epoch),
+        &CommittedChunk::is_unvouched);
     std::map<TableId, ChunkBatches> tables;
     uint64_t bytes = 0;
     for (; write != delivery.writes.end() && write->epoch == epoch &&
@@ -132,7 +135,7 @@ Task<> Trimmer::keep(Trim& trim, const Delivery& delivery) {
       for (ChunkBatches& batches : co_await offload_if_large(
                env_, bytes, [slices = std::move(slices)] { return divide_into_chunks(slices); })) {
         repacked[trim.kept.size()] = std::move(batches);
-        trim.kept.push_back({{ChunkId{env_.random().nonzero()}, ChunkKind::kParked}, epoch});
+        trim.kept.push_back({.epoch = epoch, .is_unvouched = is_unvouched});
       }
     }
   }
@@ -146,21 +149,10 @@ Task<> Trimmer::keep(Trim& trim, const Delivery& delivery) {
 
 Task<> Trimmer::store(Trim& trim, size_t index, ChunkBatches batches, Semaphore& slots) {
   const Semaphore::Permit slot = co_await slots.acquire();
-  ChunkInfo& info = trim.kept[index].info;
   node_.intake.note_epoch(node_.state.horizon().epoch);
-  info.expiry = node_.intake.expiry();
-  uint64_t bytes = 0;
-  for (const TableBatch& each : batches) {
-    bytes += each.batch->byte_size();
-  }
-  StoreChunk chunk = co_await offload_if_large(
-      env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
-  ChunkSpreader spreader(env_, node_.view, node_.health, nearby_nodes(node_.view), std::move(chunk),
-                         {});
-  StoredChunk stored =
-      co_await spreader.reach_majority(env_.now() + 2s + 4 * transfer_allowance(bytes));
+  StoredChunk stored = co_await node_.intake.store_again(ChunkKind::kParked, std::move(batches));
   CW_PROBE("ingest.chunk_repacked");
-  info = std::move(stored.info);
+  trim.kept[index].info = std::move(stored.info);
   trim.witnesses.push_back(std::move(stored.witnesses));
 }
 

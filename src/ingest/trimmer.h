@@ -23,11 +23,9 @@ class Trimmer {
     const LogMember& member;
     const ClusterState& state;
     const Census& census;
-    const ClusterView& view;
     ClusterClient& client;
     Fetcher& fetcher;
     Intake& intake;
-    PeerHealth& health;
   };
 
   Trimmer(Env& env, Neighbours neighbours, const ClusterSettings& settings);
@@ -37,7 +35,7 @@ class Trimmer {
   Task<bool> trim_once();
   Task<> repack(Trim& trim);
   Task<bool> divide_once();
-  Task<> keep(Trim& trim, const Delivery& delivery);
+  Task<> keep(Trim& trim, const Feed& feed, const Delivery& delivery);
   Task<> store(Trim& trim, size_t index, ChunkBatches batches, Semaphore& slots);
 
   Env& env_;

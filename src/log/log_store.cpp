@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kName = "commit-log";
 constexpr const char* kAsideName = "commit-log-damaged";
+constexpr size_t kLargeStateBytes = 1 << 20;
 
 std::optional<Mark> load_mark(Env& env) {
   const std::optional<Bytes> bytes = env.marks().get(kName);
@@ -77,7 +78,16 @@ Task<> remove_files(Env& env, bool own_too) {
 Task<> store(Env& env, Write write, Mark mark, uint64_t& file_size) {
   if (mark.state.standing != Standing::kSound) co_await stop_at_a_longer_log(env, mark, file_size);
   const bool replaces = write.snapshot.has_value();
-  Bytes frame = encode_write(std::move(write));
+  const bool is_large = replaces && write.snapshot->state.size() > kLargeStateBytes;
+  auto encode_frame = [write = std::move(write)]() mutable {
+    return encode_write(std::move(write));
+  };
+  Bytes frame;
+  if (is_large) {
+    frame = co_await env.offload(std::move(encode_frame), Haste::kWrite);
+  } else {
+    frame = encode_frame();
+  }
   file_size = (replaces ? 0 : file_size) + frame.size();
   if (replaces) {
     co_await env.disk().replace(kName, std::move(frame));

@@ -398,8 +398,20 @@ class LogMember::Impl {
     }
     raft_->set_landmark(landmark_.stamp());
     applied_epoch_.advance(applied_.epoch);
-    if (is_snapshot_due()) raft_->compact(applied_.epoch, machine_.save());
+    if (!is_saving_ && is_snapshot_due()) {
+      is_saving_ = true;
+      tasks_.spawn(save(applied_.epoch, machine_.freeze()));
+    }
     raft_->forget_through(compact_through_);
+  }
+
+  Task<> save(Epoch epoch, std::function<Bytes()> encode_state) {
+    Bytes state = co_await env_.offload(std::move(encode_state), Haste::kUpkeep);
+    // No entry is written while a large state is, so members had better take turns.
+    if (state.size() > settings_.message_bytes) due_share_ = 1 - env_.random().fraction() / 4;
+    if (raft_->log().snapshot().stamp.epoch < epoch) raft_->compact(epoch, std::move(state));
+    is_saving_ = false;
+    work_.notify();
   }
 
   std::vector<Address> applied_voters() const {
@@ -408,9 +420,12 @@ class LogMember::Impl {
 
   bool is_snapshot_due() const {
     const Epoch since = raft_->log().snapshot().stamp.epoch;
+    const auto fills = [&](uint64_t used, uint64_t most) {
+      return static_cast<double>(used) >= due_share_ * static_cast<double>(most);
+    };
     return (since < compact_through_ && compact_through_ <= applied_.epoch) ||
-           applied_.epoch.value - since.value >= settings_.snapshot_epochs ||
-           raft_->log().bytes_between(since, applied_.epoch) >= settings_.snapshot_bytes;
+           fills(applied_.epoch.value - since.value, settings_.snapshot_epochs) ||
+           fills(raft_->log().bytes_between(since, applied_.epoch), settings_.snapshot_bytes);
   }
 
   void note_leader() {
@@ -564,7 +579,9 @@ class LogMember::Impl {
   Epoch compact_through_;
   Epoch stored_snapshot_;
   bool is_fetching_ = false;
-  Term leading_;  // The term in which it is the established leader, if any.
+  bool is_saving_ = false;
+  double due_share_ = 1;  // Of the settings' limits, at which it next saves its state.
+  Term leading_;          // The term in which it is the established leader, if any.
   uint64_t file_size_ = 0;
   std::string disk_trouble_;
 

@@ -2,6 +2,7 @@
 // implementation must be deterministic. Called on the node's thread only.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -27,6 +28,10 @@ class StateMachine {
   virtual Bytes query(std::string_view question) const = 0;
 
   virtual Bytes save() const = 0;
+  // What `save` would give now, from a function that is called once, later and on another thread.
+  virtual std::function<Bytes()> freeze() const {
+    return [saved = save()]() mutable { return std::move(saved); };
+  }
   // Replaces the whole state with one saved at `stamp`, here or on another member.
   virtual void restore(Stamp stamp, std::string_view saved) = 0;
 };

@@ -1,9 +1,7 @@
 // A range that has lost every copy takes no writes, and can be given up. No old copy counts again.
 #include <gmock/gmock.h>
 
-#include "cluster/replicas/replica_calls.h"
-#include "ingest/loss_finder.h"
-#include "ingest/test_cluster.h"
+#include "ingest/lossy_cluster.h"
 
 namespace chunkwise {
 namespace {
@@ -13,10 +11,10 @@ using testing::HasSubstr;
 
 constexpr size_t kNodes = 8;
 
-// Keys 100 to 199 are on nodes 1 to 3, and all others on nodes 4 to 6. The parameter is the seed.
-class LostRange : public TestCluster, public testing::WithParamInterface<uint64_t> {
+// Keys 100 to 199 are on nodes 1 to 3, and all others on nodes 4 to 6.
+class LostRange : public LossyCluster {
  protected:
-  LostRange() : TestCluster(GetParam()) {
+  LostRange() {
     if (GetParam() % 2 == 0) settings.cluster.direct_nodes = 3;
     start(kNodes);
     create_table({100, 200});
@@ -25,46 +23,10 @@ class LostRange : public TestCluster, public testing::WithParamInterface<uint64_
     place(200, {4, 5, 6});
   }
 
-  Range range_at(int64_t number) { return layout().range_at(table, key(number)); }
-
-  Epoch submit(const Command& command) {
-    return on(0, [&](StoreNode& store, Time end) { return store.client().submit(command, end); })
-        .epoch;
-  }
-
-  template <class Request>
-  typename Request::Reply call(size_t index, const Request& request) {
-    return on(0, [&](StoreNode&, Time) {
-      return machine(0).env().rpc().call(address(index), request, 10s);
-    });
-  }
-
-  void place(int64_t number, const std::set<size_t>& nodes) {
-    const Range range = range_at(number);
-    MoveRange move{range.id, range.version, range.nodes()};
-    for (const size_t index : nodes) {
-      if (std::erase(move.removed, id_of(index)) > 0) continue;
-      move.added.push_back(call(index, PrepareReplica{range.id, range.version}));
-    }
-    submit(move);
-  }
-
   Epoch fill() {
     const Epoch epoch = write(0, {{1, 1}, {101, 1}, {151, 1}, {201, 1}});
     wait_for_trim(epoch);
     return epoch;
-  }
-
-  void restart_on(size_t index, const DiskCopy& disk) {
-    machine(index).crash();
-    machine(index).restore_disk(disk);
-    machine(index).start();
-  }
-
-  void wipe(std::initializer_list<size_t> nodes) {
-    for (const size_t index : nodes) {
-      restart_on(index, {});
-    }
   }
 
   void expect_lost(size_t ranges) {
@@ -74,22 +36,6 @@ class LostRange : public TestCluster, public testing::WithParamInterface<uint64_
                  node(7).view().lost_ranges().size() == ranges;
         },
         20s));
-  }
-
-  std::vector<RangeLoss> find() { return call(0, FindLosses{table}); }
-
-  GiveUpRanges plan(const std::set<NodeId>& gone = {}) {
-    return plan_giving_up(node(0).view(), table, find(), gone);
-  }
-
-  void stage(LoadId load, const Pairs& pairs) {
-    on(7, [&](StoreNode& store, Time end) {
-      return store.stage_load(load, table, 0, records(pairs), end);
-    });
-  }
-
-  Epoch commit(LoadId load) {
-    return on(7, [&](StoreNode& store, Time end) { return store.commit_load(load, 1, end); });
   }
 
   // Nodes 1 to 3 stop, and node 7 starts on the disk of the last.

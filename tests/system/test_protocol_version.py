@@ -13,7 +13,7 @@ RELEASED = {
     5: "ddb97a2525c584a0",
 }
 
-FIELDS = re.compile(r"\bCW_(?:(?:RE)?GROWN_)?FIELDS\(((?:[^()]|\([^()]*\))*)\)")
+FIELDS = re.compile(r"\b(?:CW_(?:(?:RE)?GROWN_)?FIELDS|archive)\(((?:[^()]|\([^()]*\))*)\)")
 NAMES = re.compile(r"\bk(?:Method|Name) =[^;]*;|\busing (?:Reply|Answer) =[^;]*;")
 TYPES = re.compile(r"\benum class (\w+)[^{;]*\{[^}]*\}|\busing (\w+) =[^;]*;")
 

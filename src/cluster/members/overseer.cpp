@@ -128,7 +128,8 @@ Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
                 request.at_least);
   }
   co_await wait_to_send(state_.layout().nodes().size() + state_.layout().ranges().size());
-  co_return co_await pack_layout(env_, state_.horizon(), state_.layout().freeze(), member_.applied());
+  co_return co_await pack_layout(env_, state_.horizon(), state_.layout().freeze(),
+                                 member_.applied());
 }
 
 // Every cell asks for a large epoch at the same moment, and the log's heartbeats must get through.
@@ -277,6 +278,7 @@ Task<> Overseer::clean_up_forever() {
 
 std::vector<Command> Overseer::clean_up_commands() {
   std::vector<Command> commands;
+  if (state_.awaits_next_epoch()) commands.emplace_back(DisownChunks{});  // Any will do.
   if (const Epoch floor = epoch_as_of(settings_.snapshot_retention); state_.could_expire(floor)) {
     commands.emplace_back(AdvanceRetention{floor});
   }

@@ -300,9 +300,10 @@ using Witnesses = std::map<NodeId, Incarnation>;
 
 // Empties keys that have no copy left, of all that was written through this epoch. Other nodes take
 // the place of the holders that are `gone`. Refused if a range has changed, or if a witness has
-// restarted, since it may have done so on a disk with a copy.
+// restarted, since it may have done so on a disk with a copy. The `kept` chunks commit in the next
+// epoch, before anything else. Refused if a write after `checked` ought to be among them.
 struct GiveUpRanges {
-  static constexpr std::string_view kName = "GiveUpRanges";
+  static constexpr std::string_view kName = "GiveUpRanges.5";
   struct Loss {
     RangeId range;
     Epoch version;
@@ -313,11 +314,17 @@ struct GiveUpRanges {
 
   TableId table;
   std::vector<Loss> losses;
-  Witnesses witnesses;  // All the nodes that should have had a copy.
+  Witnesses witnesses;  // All the nodes that should have had a copy, and those of `kept`.
   std::set<NodeId> gone;
   std::vector<NodeId> avoid;  // They seem to be down.
+  Epoch checked;
+  std::vector<ChunkInfo> kept;
 
-  CW_FIELDS(table, losses, witnesses, gone, avoid)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(table, losses, witnesses, gone, avoid);
+    if (archive.format() > 4) archive(checked, kept);
+  }
 };
 
 struct CommitChunk {
@@ -326,8 +333,13 @@ struct CommitChunk {
   Witnesses witnesses;
   std::vector<BatchInfo> batches;  // In the chunk's order.
   uint32_t max_writers = 0;
+  bool is_unvouched = false;  // As in CommittedChunk.
 
-  CW_FIELDS(chunk, witnesses, batches, max_writers)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(chunk, witnesses, batches, max_writers);
+    if (archive.format() > 4) archive(is_unvouched);
+  }
 };
 
 // What the job has read whose result a load saves.

@@ -158,7 +158,7 @@ void Loads::rehome(const RehomeChunks& rehome) {
   }
 }
 
-std::vector<ChunkInfo> Loads::commit(const CommitLoad& commit, Epoch epoch) {
+std::vector<CommittedChunk> Loads::commit(const CommitLoad& commit, Epoch epoch) {
   auto found = loads_.find(commit.load);
   if (found == loads_.end()) {
     throw Error(ErrorCode::kOutcomeUnknown,
@@ -171,9 +171,9 @@ std::vector<ChunkInfo> Loads::commit(const CommitLoad& commit, Epoch epoch) {
     throw Error(ErrorCode::kInvalidInput, "the load has {} pages staged, not {}", load.pages.size(),
                 commit.pages);
   }
-  std::vector<ChunkInfo> parts;
+  std::vector<CommittedChunk> parts;
   for (auto& [number, page] : std::exchange(load.pages, {})) {
-    std::ranges::transform(page, std::back_inserter(parts), &CommittedChunk::info);
+    std::ranges::move(page, std::back_inserter(parts));
   }
   close(commit.load, load, epoch);
   load.committed = epoch;

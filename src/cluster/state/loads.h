@@ -79,7 +79,7 @@ class Loads {
   void stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota,
              const std::optional<StagingRoom>& room);
   // Returns the parts in order; none if it had committed already.
-  std::vector<ChunkInfo> commit(const CommitLoad& commit, Epoch epoch);
+  std::vector<CommittedChunk> commit(const CommitLoad& commit, Epoch epoch);
   // Null if it is not known. Throws kInvalidInput if `table` is given, and the load is for another.
   const Load* find(LoadId id, TableId table) const;
   // Makes it known, if it is not. It throws as `find` does.

@@ -45,6 +45,7 @@ Error purged_error(const TableInfo& table, Epoch snapshot) {
 
 std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> commands) {
   writes_.horizon.epoch = stamp.epoch;
+  commit_kept();
   std::vector<Bytes> replies;
   for (const Bytes& bytes : commands) {
     // Refusing one that this build cannot read would set this member apart from the others.
@@ -80,12 +81,15 @@ Bytes ClusterState::query(std::string_view question) const {
                     decode<Question>(question));
 }
 
-Bytes ClusterState::save() const {
-  Bytes saved;
-  Encoder encoder(saved);
-  encoder(kFieldsFormat, layout_.as_change(), writes_, holds_, streams_, shares_by_user_,
-          last_deletes_, draft_users_);
-  return saved;
+std::function<Bytes()> ClusterState::freeze() const {
+  Bytes rest;
+  Encoder encoder(rest);
+  encoder(writes_, holds_, streams_, shares_by_user_, last_deletes_, draft_users_);
+  return [layout = layout_.freeze(), rest = std::move(rest)]() mutable {
+    Bytes saved = encode(std::pair(kFieldsFormat, std::move(layout).as_change()));
+    saved += std::exchange(rest, {});
+    return saved;
+  };
 }
 
 void ClusterState::restore(Stamp stamp, std::string_view saved) {
@@ -116,7 +120,7 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
 
 bool ClusterState::holds_chunks(NodeId node) const {
   auto held = [&](const CommittedChunk& chunk) { return chunk.info.held_by(node); };
-  return std::ranges::any_of(writes_.chunks, held) ||
+  return std::ranges::any_of(writes_.chunks, held) || std::ranges::any_of(writes_.kept, held) ||
          std::ranges::any_of(writes_.loads.staged(), held);
 }
 
@@ -232,14 +236,6 @@ void ClusterState::run(const PurgeTable& purge, CommandResult& /*result*/) {
   writes_.horizon.last_table_change = epoch();
 }
 
-void ClusterState::run(const GiveUpRanges& give_up, CommandResult& /*result*/) {
-  change_layout(rules()(give_up));
-  CW_PROBE("cluster.ranges_given_up");
-  holds_.end_all_of(give_up.table);
-  note_write(give_up.table, /*is_load=*/false);
-  writes_.horizon.last_table_change = epoch();
-}
-
 void ClusterState::run(const DisownChunks& disown, CommandResult& /*result*/) {
   std::erase_if(writes_.disowned, [&](const auto& entry) { return entry.second < epoch(); });
   for (const ChunkId id : disown.chunks) {
@@ -265,7 +261,8 @@ bool ClusterState::is_too_late(const ChunkInfo& chunk) const {
 }
 
 void ClusterState::run(const CommitChunk& commit, CommandResult& result, bool is_patient) {
-  CommittedChunk chunk{commit.chunk, epoch()};
+  if (meets_emptying(commit)) run(DisownChunks{{commit.chunk.id}, commit.chunk.expiry}, result);
+  CommittedChunk chunk{commit.chunk, epoch(), {}, commit.is_unvouched};
   for (uint32_t index = 0; index < commit.batches.size(); ++index) {
     bool is_new = false;
     result.batches.push_back(commit_batch(commit.batches[index], commit, is_patient, is_new));
@@ -350,14 +347,16 @@ void ClusterState::run(const StagePage& stage, CommandResult& /*result*/,
 void ClusterState::run(const CommitLoad& commit, CommandResult& result) {
   const Load* open = writes_.loads.find(commit.load, {});
   const bool may_delete = open == nullptr || open->may_delete;
-  std::vector<ChunkInfo> parts = writes_.loads.commit(commit, epoch());
+  std::vector<CommittedChunk> parts = writes_.loads.commit(commit, epoch());
   const Load& load = writes_.loads.all().at(commit.load);
   result.batches.push_back({BatchFate::kCommitted, load.committed});
   if (parts.empty()) return;
   note_write(load.table, /*is_load=*/true, may_delete);
-  for (ChunkInfo& part : parts) {
-    holds_.end_those_met(load.table, part);
-    writes_.chunks.push_back({std::move(part), epoch()});
+  for (CommittedChunk& part : parts) {
+    holds_.end_those_met(load.table, part.info);
+    if (shares_by_user_) part.staged = part.epoch;
+    part.epoch = epoch();
+    writes_.chunks.push_back(std::move(part));
   }
 }
 
@@ -549,6 +548,7 @@ std::set<ChunkId> ClusterState::answer(const AskNeededParts& ask) const {
     if (asked.contains(chunk.info.id.value)) needed.insert(chunk.info.id);
   };
   std::ranges::for_each(writes_.chunks, note);
+  std::ranges::for_each(writes_.kept, note);
   std::ranges::for_each(writes_.loads.staged(), note);
   return needed;
 }

@@ -124,17 +124,31 @@ struct AskUnpurgedLoads {
   void serialize(Archive& /*archive*/) {}
 };
 
+// The log's chunks that may have records for these keys. Throws kStale if a range has changed.
+struct AskWritesToLosses {
+  struct Answer {
+    Epoch epoch;
+    std::map<RangeId, Epoch> whole_after;  // It has all of each range's from there on.
+    std::vector<CommittedChunk> chunks;
+    CW_FIELDS(epoch, whole_after, chunks)
+  };
+  TableId table;
+  std::vector<GiveUpRanges::Loss> losses;
+  CW_FIELDS(table, losses)
+};
+
 using Question =
-    std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts, AskLoadParts,
-                 AskBatch, AskIfAbandoned, AskLoadProgress, AskLastChanges, AskStreams,
-                 AskUnpurgedLoads, AskLastSecret, AskStreamsAndEnds>;
+    std::variant<AskWritesToLosses, AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts,
+                 AskLoadParts, AskBatch, AskIfAbandoned, AskLoadProgress, AskLastChanges,
+                 AskStreams, AskUnpurgedLoads, AskLastSecret, AskStreamsAndEnds>;
 
 class ClusterState final : public StateMachine {
  public:
   std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) override;
   void vet(Bytes& command) const override;
   Bytes query(std::string_view question) const override;
-  Bytes save() const override;
+  Bytes save() const override { return freeze()(); }
+  std::function<Bytes()> freeze() const override;
   void restore(Stamp stamp, std::string_view saved) override;
 
   const Layout& layout() const { return layout_; }
@@ -154,6 +168,8 @@ class ClusterState final : public StateMachine {
   const Loads& loads() const { return writes_.loads; }
   const Streams& streams() const { return streams_; }
   bool holds_chunks(NodeId node) const;
+  // Some keys that were given up cannot be read until there is one.
+  bool awaits_next_epoch() const { return !writes_.kept.empty(); }
   // Whether the trim epoch has yet to pass a purge.
   bool is_purging() const;
   // The tables of which it may have records that a purge is to remove.
@@ -195,10 +211,15 @@ class ClusterState final : public StateMachine {
     std::map<ChunkId, Epoch> disowned;  // Each until its expiry.
     ChangeOutcomes outcomes;
     std::map<TableId, Epoch> last_writes;
+    std::vector<CommittedChunk> kept;  // By this epoch's GiveUpRanges, for the next.
 
-    CW_GROWN_FIELDS((horizon, last_write, ids, dropped_tables, chunks, changes, writers, loads,
-                     leases, disowned),
-                    outcomes, last_writes)
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(horizon, last_write, ids, dropped_tables, chunks, changes, writers, loads, leases,
+              disowned);
+      if (archive.format() > 1) archive(outcomes, last_writes);
+      if (archive.format() > 4) archive(kept);
+    }
   };
 
   template <class LayoutCommand>
@@ -266,6 +287,9 @@ class ClusterState final : public StateMachine {
   bool is_too_late(const ChunkInfo& chunk) const;
   BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool is_patient,
                             bool& is_new);
+  void require_nothing_missed(const GiveUpRanges& give_up) const;
+  bool meets_emptying(const CommitChunk& commit) const;
+  void commit_kept();
   bool is_parked(const TableKeys& keys, Epoch after) const;
   void check_trim(const Trim& trim) const;
   Epoch safe_trim_epoch(const Trim& trim) const;
@@ -287,6 +311,7 @@ class ClusterState final : public StateMachine {
   AskLoadParts::Answer answer(const AskLoadParts& ask) const;
   AskLoadProgress::Answer answer(const AskLoadProgress& ask) const;
   bool answer(const AskIfAbandoned& ask) const;
+  AskWritesToLosses::Answer answer(const AskWritesToLosses& ask) const;
 
   Layout layout_;
   WriteState writes_;

@@ -118,7 +118,12 @@ Task<HttpResponse> give_up_ranges(ApiCall& call) {
           (is_accepted ? losses : left).push_back(std::move(loss));
         }
         std::optional<Command> command;
-        if (!losses.empty()) command = plan_giving_up(view, table, losses, gone);
+        if (!losses.empty()) {
+          GiveUpRanges give_up = co_await call.context.store.keep_last_writes(
+              plan_giving_up(view, table, losses, gone), gone, call.deadline());
+          left.insert(left.end(), losses.begin() + std::ssize(give_up.losses), losses.end());
+          command = std::move(give_up);
+        }
         co_return co_await call.make_change(change, std::move(command));
       });
   if (view.epoch() < outcome.epoch) {
@@ -128,12 +133,15 @@ Task<HttpResponse> give_up_ranges(ApiCall& call) {
   // From the layout, so that a retry gets the first answer.
   const TableId table{outcome.note};
   std::vector<KeyInterval> emptied;
+  Epoch snapshot = outcome.epoch;
   for (const Emptying& emptying : view.layout().emptyings()) {
     if (emptying.epoch != outcome.epoch || emptying.table != table) continue;
     std::ranges::copy(emptying.keys.intervals(), std::back_inserter(emptied));
+    snapshot = std::max(snapshot, emptying.first_snapshot());
   }
+  co_await until(call.deadline(), view.reach(snapshot));
   co_return json_response(
-      {{"snapshot", outcome.epoch.value},
+      {{"snapshot", snapshot.value},
        {"emptied", describe_keys(view.layout(), table, KeySet(std::move(emptied)))},
        {"lost", describe_losses(view.layout(), table, left)}});
 }

@@ -14,7 +14,7 @@ class Traffic {
     double jobs = 0;
     size_t batch_bytes = 0;  // Of those that go to the ballast, as most do.
     size_t batch_records = 64;
-    size_t in_flight = 0;    // Further jobs, each of which begins when another ends.
+    size_t in_flight = 0;  // Further jobs, each of which begins when another ends.
   };
 
   struct Wait {

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/probe.h"
+#include "ingest/chunk_calls.h"
 #include "jobs/interval_delete.h"
 #include "simulation/world/clients.h"
 
@@ -34,6 +35,20 @@ std::set<int64_t> secrets_in(std::string_view bytes) {
   return found;
 }
 
+int64_t number_at(const ColumnBatch& batch, ColumnIndex column, size_t row) {
+  return std::get<int64_t>(batch.columns[column].field(ColumnType::kInt, row));
+}
+
+int64_t key_at(const ColumnBatch& batch, size_t row) {
+  return number_at(batch, 0, row) * World::kSerials + number_at(batch, 1, row);
+}
+
+int64_t secret_at(const ColumnBatch& batch, size_t row) {
+  const Field note = batch.columns[kNote].field(ColumnType::kStr, row);
+  const auto* text = std::get_if<std::string_view>(&note);
+  return text != nullptr ? *secrets_in(*text).begin() : -1;
+}
+
 Task<Rows> scan_secrets(Server& server, ReadPoint point) {
   Rows rows;
   for (std::optional<Key> next = Key{}; next;) {
@@ -41,17 +56,26 @@ Task<Rows> scan_secrets(Server& server, ReadPoint point) {
         co_await server.jobs.read_page(point, {KeySet(KeyInterval{*next}), {0, 1, kNote}, 25});
     const ColumnBatch batch = page.records.view(point.table.schema);
     for (size_t row = 0; row < batch.size; ++row) {
-      const auto number = [&](size_t column) {
-        return std::get<int64_t>(batch.columns[column].field(ColumnType::kInt, row));
-      };
-      const Field note = batch.columns[kNote].field(ColumnType::kStr, row);
-      const auto* text = std::get_if<std::string_view>(&note);
-      rows.emplace_back(number(0) * World::kSerials + number(1),
-                        text != nullptr ? *secrets_in(*text).begin() : -1);
+      rows.emplace_back(key_at(batch, row), secret_at(batch, row));
     }
     next = page.resume;
   }
   co_return rows;
+}
+
+Task<Table> records_in(Server& server, std::vector<ChunkInfo> chunks, Schema schema) {
+  Table table;
+  for (const ChunkInfo& chunk : chunks) {
+    const Address holder = server.store.view().address_of(chunk.holders.front());
+    for (const TableBatch& each :
+         unpack_chunk(co_await server.env.rpc().call(holder, ReadChunk{chunk.id}, 1s))) {
+      const ColumnBatch batch = each.batch->records().view(schema);
+      for (size_t row = 0; row < batch.size; ++row) {
+        table[key_at(batch, row)] = {number_at(batch, kTime, row), secret_at(batch, row)};
+      }
+    }
+  }
+  co_return table;
 }
 
 Task<Rows> list_times(Server& server, ReadPoint point) {
@@ -258,12 +282,25 @@ Task<> Curators::give_up() {
   if (leader == nullptr) co_return;
   const Key key = world_.key(static_cast<int64_t>(random_.below(kAccounts * World::kSerials)));
   const Range range = leader->store.leader_layout().range_at(table_, key);
+  const auto kept_by_attempt = std::make_shared<std::map<uint64_t, Table>>();
   const auto made =
-      co_await make(GiveUpRanges{table_, {{range.id, range.version, KeySet(range.keys)}}});
+      co_await insist([this, range, kept_by_attempt](Server& server, ClientChange change,
+                                                     Time deadline) -> Task<ChangeOutcome> {
+        GiveUpRanges command = co_await server.store.keep_last_writes(
+            {table_, {{range.id, range.version, KeySet(range.keys)}}}, {}, deadline);
+        change.note = change.attempt.number;
+        (*kept_by_attempt)[change.note] = co_await records_in(server, command.kept, world_.schema);
+        co_return co_await server.store.client().make_change(change, std::move(command), deadline);
+      });
   if (!made) co_return;
   CW_PROBE("client.range_given_up");
-  model_.add_change(made->epoch, [this, keys = range.keys](Table& table) {
+  Table kept = kept_by_attempt->at(made->note);
+  for (auto& [number, record] : kept) {
+    record.written = made->epoch.next();
+  }
+  model_.add_change(made->epoch, [this, keys = range.keys, kept](Table& table) {
     std::erase_if(table, [&](const auto& entry) { return keys.contains(world_.key(entry.first)); });
+    table.insert(kept.begin(), kept.end());
     return true;
   });
 }

@@ -85,6 +85,8 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.store.cluster.direct_nodes = 0;
   }
   scenario.rack_run = dice.one_of({1, 2, 3});
+  // These clusters are too small for many writes to go unvouched otherwise.
+  if (dice.chance(0.5)) scenario.store.ingest.most_holders_asked = 0;
   return scenario;
 }
 

@@ -1,0 +1,21 @@
+# Work on an event loop that grew with the cluster
+
+**Problem.** An independent reviewer (a model) timed these at 400,000 ranges or 250 cells. A ping times out at 400 ms, and an election begins at 500.
+
+| what | took | now |
+|---|---|---|
+| saving the log's state | 250 to 430 ms on every member at once, about every 30 s | ranges are immutable and shared, so the loop copies pointers and another thread encodes them. Members with a large state draw their next turn, since no entry is written while it is |
+| giving a starting node the layout | the same work, on its sponsor | the same |
+| all cells' keys, on every relay after a move | 460 ms | the layout keeps where the cells change from one range to the next. Both read those spans, and only after keys have changed cells |
+| spans, on a driver's node | 80 ms | |
+| the feed | 243 MB a second from the followers, mostly ids of touched ranges | a relay asks for those only when a chunk is missing |
+| a relay's pause between rounds, and its gap between offers | 127 and 400 ms | they were set for one core behind a tunnel. They now shrink with the node's cores, to an eighth |
+
+## Options that were not built
+
+| for | option | why not |
+|---|---|---|
+| saving | replay the entries on a second state, on another thread | it costs the loop nothing, but doubles the state's memory, which the limits on ranges do not allow for |
+| | blocks of ranges that are copied when they change | a change would then move its neighbours, and the balancer keeps pointers to those |
+| cell keys | patch each cell's set | spans serve drivers too, and need no listener |
+| pauses | measure what a message costs | a tunnel's share is outside the process, and it was most of the cost on the machines where this mattered |
