@@ -8,6 +8,9 @@ namespace chunkwise::balance {
 
 namespace {
 
+// Times the mean. Zones of different sizes are never loaded alike.
+constexpr double kMostWaitingLoad = 1.5;
+
 struct Patient {
   DraftTable* table;
   DraftRange* range;
@@ -44,11 +47,33 @@ class Repairs {
            }) == 1;
   }
 
-  Nodes leaving_holders(const DraftRange& range) const {
+  // A range that waits for a holder cannot be moved. So a table that grows meanwhile would stay
+  // where it began, and those of its ranges that overload a node do not wait.
+  std::set<const DraftRange*> find_impatient(const DraftTable& table) const {
+    Loads waiting;
+    for (const DraftRange& range : table.ranges) {
+      if (has_one_awaited(range)) waiting.add(range.holders, range.weight);
+    }
+    const double most =
+        kMostWaitingLoad * table.loads.mean(draft_.usable()) + draft_.settings().least_gap();
+    std::set<const DraftRange*> impatient;
+    for (const DraftRange& range : table.ranges) {
+      const auto is_overloaded = [&](NodeId node) {
+        return waiting.at(node) - range.weight > most && draft_.is_usable(node);
+      };
+      if (!has_one_awaited(range) || std::ranges::none_of(range.holders, is_overloaded)) continue;
+      impatient.insert(&range);
+      waiting.add(range.holders, -range.weight);
+    }
+    return impatient;
+  }
+
+  Nodes leaving_holders(const DraftRange& range, bool may_wait) const {
     Nodes leaving;
     for (NodeId node : range.holders) {
       const NodeCondition& condition = draft_.condition(node);
-      if (condition.health >= Health::kLost && condition.awaited && has_one_awaited(range))
+      if (condition.health >= Health::kLost && condition.awaited && has_one_awaited(range) &&
+          may_wait)
         continue;
       if (condition.health >= Health::kLost || condition.disk_failing ||
           !draft_.layout().node(node)->takes_data() || has(range.condition->broken, node)) {
@@ -85,10 +110,11 @@ class Repairs {
   std::vector<Patient> find_patients() {
     std::vector<Patient> patients;
     for (DraftTable& table : draft_.tables()) {
+      const std::set<const DraftRange*> impatient = find_impatient(table);
       for (DraftRange& range : table.ranges) {
         // With no whole copy in reach, any holder may turn out to have the only one.
         if (range.busy || range.condition->whole.empty()) continue;
-        Nodes leaving = leaving_holders(range);
+        Nodes leaving = leaving_holders(range, !impatient.contains(&range));
         if (!leaving.empty() || range.holders.size() < draft_.layout().copies()) {
           patients.push_back({&table, &range, std::move(leaving)});
         } else if (is_misplaced(range)) {

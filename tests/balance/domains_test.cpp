@@ -47,6 +47,23 @@ bool settle_step_by_step(World& world, size_t domains) {
   return false;
 }
 
+TEST(Domains, OnlyATableThatOutgrowsItsNodesMovesWhileAZoneIsAwaited) {
+  World world(24, 3);
+  world.create(30 * kGiB, 300);
+  const TableId growing = world.create(1);
+  ASSERT_TRUE(world.settle());
+  for (const auto& [id, node] : world.layout.nodes()) {
+    if (node.domain == "zone1") world.conditions[id] = {.health = Health::kLost, .awaited = true};
+  }
+  EXPECT_THAT(world.plan(), testing::IsEmpty());
+  world.sizes[growing] = 10 * kGiB;
+  ASSERT_TRUE(world.settle());
+  EXPECT_LT(world.imbalance(growing), 2);
+  for (const Range* range : world.layout.ranges_in(TableId{1})) {
+    EXPECT_EQ(world.distinct(*range, &NodeInfo::domain), kCopies);
+  }
+}
+
 TEST(Domains, ANewTableIsInThreeWhenRacksJoinOneByOne) {
   World world(0);
   add_racks(world, {{"A", 9}, {"B", 9}, {"C", 9}, {"D", 9}});
