@@ -37,7 +37,8 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 - [Two relays a cell, and credit in place of a throttle](two-relays-and-credit.md)
 - [Commits skip the relays, slow relays are replaced, and credit is a backstop](slow-relays.md)
-- [Vouching whose cost does not grow (a design; not built)](vouching-at-any-size.md)
+- [A write whose cost does not grow](vouching-at-any-size.md)
+- [Work on an event loop that grew with the cluster](nothing-grows-on-a-loop.md)
 - [Writes that could not be delivered](undeliverable-writes.md)
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [When intake chunks may go](trimming.md)
