@@ -570,7 +570,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 - [hang-1031, hang-1032: A lost zone, or one slow node, stopped all writes](hang-1031-a-minority-stopped-all-writes.md)
 - [hang-1480: Clients return to a slow node every five seconds](hang-1480-clients-return-to-a-slow-node.md)
-- [hang-1482: Nothing is balanced while a zone is silent (open)](hang-1482-no-balance-while-a-zone-is-silent.md)
+- [hang-1482: Nothing is balanced while a zone is silent](hang-1482-no-balance-while-a-zone-is-silent.md)
 - [hang-1033: A leader on a slow link kept its post](hang-1033-a-leader-on-a-slow-link.md)
 - [hang-1034: Cutting some of the leader's connections stalled writes for 6 s](hang-1034-stuck-connections.md)
 - [hang-1240: One slow follower or two slow relays held up all writes](hang-1240-a-follower-on-a-slow-link.md)

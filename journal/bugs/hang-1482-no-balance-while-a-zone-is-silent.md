@@ -13,8 +13,11 @@ Found by an independent tester (a model).
 
 So for up to an hour two nodes take all of such a table's writes, jobs and bytes, and the loss of either takes the majority of all its ranges.
 
-**Cause.** With three zones every range has a holder in the silent one, which now [keeps its place](../leaving-behind.md#a-zone). `Draft::is_free` lets a range move only if all its copies are whole. That was read, not traced.
+**Cause.** With three zones every range has a holder in the silent one, which now [keeps its place](../leaving-behind.md#a-zone). `Draft::is_free` lets a range move only if all its copies are whole.
 
-**Fix.** Open, and none was tried. The two live copies could move within their zones.
+**Fix.** Ranges that give a live node over 1.5 times its share of their table do not wait for the zone. They get a third copy in the other two, and then move as usual. Tables that were even stay where they are.
+Moving only the two live copies would save that third one, but every step of planning takes a range's holders for one of a pool's fixed sets.
 
-**Test.** None yet. A zone needs eight nodes, so it belongs with the simulated ones in `tests/balance/minority_test.cpp`.
+**Test.** `Domains.OnlyATableThatOutgrowsItsNodesMovesWhileAZoneIsAwaited`.
+
+**Cost.** Those ranges each move one copy back when the zone returns.
