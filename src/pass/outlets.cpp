@@ -43,6 +43,9 @@ constexpr uint64_t kRecordsPerMovedRow = 24;
 constexpr double kThresholdsInLongRelay = 2048;
 constexpr double kMoreForEachCall = 6400;  // That a record makes.
 constexpr uint64_t kKeysWorthLanes = 8;
+// Every loop pays for its pilot and one in five gains, so a round must ask a dozen nodes or so
+// (journal/fewer-steps.md).
+constexpr SizeCap kThresholdsWorthAPilot{512};
 
 bool has_sink(const Log& log, SinkIndex sink) {
   return std::ranges::count(log.sinks, sink) != 0;
@@ -147,7 +150,8 @@ bool Outlets::is_of_hot_key(const Log& log) const {
 void Outlets::foresee(const Rounds& rounds) {
   const auto is_open = [](const SinkOptions& options) { return options.all_records > 0; };
   if (std::exchange(is_foreseen_, true) || &source_ != context_.holding.job ||
-      context_.holding.hot_keys_around > 0 || !is_worth_a_pilot(source_) ||
+      context_.holding.hot_keys_around > 0 ||
+      source_.rough_size() / kThresholdsWorthAPilot < Holding::threshold ||
       std::ranges::none_of(rounds.arguments().inputs.sinks, is_open) || !CW_OPTIMISE("pilots")) {
     return;
   }

@@ -23,7 +23,7 @@ def job(txns):
         ("-0.0", "(1.0 if t.seq < 150 else -1.0)", "given up"),
         ("0", "t.price / 7", "given up"),
         ("0", "t.small", "none"),
-        ("-0.0", "-abs(t.x) * 0", "given up"),
+        ("-0.0", "-abs(t.x) * 0", "none"),
     ],
 )
 def test_a_heavy_hitters_total_stands_for_its_addends_only_where_that_is_exact(

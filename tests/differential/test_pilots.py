@@ -8,7 +8,7 @@ import harness
 import pytest
 from tables import Table
 
-THRESHOLD = 200
+OPTIONS = dict(threshold=200, cap=60)  # With that cap, the table is just worth a pilot.
 
 
 def purchases():
@@ -32,7 +32,7 @@ def probes_of(body, **options):
     before = harness.split("def job(txns): pass").probes
     with harness.job_module() as module:
         expected = harness.reference(module, source, TABLE, "job", {})
-        run = harness.split(source, TABLE, threshold=THRESHOLD, piece_records=1500, **options)
+        run = harness.split(source, TABLE, piece_records=1500, **OPTIONS, **options)
         assert harness.answer_of(run) == expected
     return {name: count - before.get(name, 0) for name, count in run.probes.items()}
 
@@ -156,6 +156,6 @@ def test_explain_shows_the_price_of_the_way_that_was_rejected():
         def job(txns):
             payees = {t.payee for t in txns}
             return len(payees)"""
-    text = harness.split(source, TABLE, threshold=THRESHOLD, explain=True).value.decode()
+    text = harness.split(source, TABLE, **OPTIONS, explain=True).value.decode()
     found = re.search(r"computed for each reader, .* (\d+) ms .*; built, .* (\d+) ms", text)
     assert found and int(found[1]) <= int(found[2]), text
