@@ -183,9 +183,7 @@ std::string why_not_plain_enum(py::handle type) {
     PyErr_Clear();
     return "whose values can be changed";
   }
-  return !is_flags(type) && py::len(type.attr("__members__")) != py::len(type)
-             ? "which has two names for one value"
-             : "";
+  return "";
 }
 
 // Pieces rebuild a dataclass from the fields that it compares, and those of its bases.
@@ -212,13 +210,26 @@ bool is_stored_otherwise(py::handle type, py::handle field) {
 }
 
 std::string why_not_plain_dataclass(py::handle type) {
-  if (!type.attr("__dict__").contains("__dataclass_fields__")) return "which extends a dataclass";
+  // It would take some of a dataclass's methods from one base, and others from the next.
+  const auto is_dataclass = [](py::handle base) {
+    return py::hasattr(base, "__dataclass_fields__");
+  };
+  const py::tuple bases = type.attr("__bases__");
+  if (!type.attr("__dict__").contains("__dataclass_fields__")) {
+    if (std::count_if(bases.begin(), bases.end(), is_dataclass) > 1)
+      return "which extends two dataclasses";
+    if (!is_dataclass(bases[0]) && outline_of(type).equality) {
+      const py::object own = find_member(type, "__eq__")->owner;
+      if (!is_dataclass(own)) return "which extends a dataclass, and another class with __eq__";
+    }
+  }
   const py::object options = type.attr("__dataclass_params__");
   if (options.attr("unsafe_hash").cast<bool>()) return "which has unsafe_hash";
   if (!options.attr("init").cast<bool>()) return "which has no generated __init__";
   for (py::handle field : type.attr("__dataclass_fields__").attr("values")()) {
-    if (!field.attr("hash").is_none() || role_of(field) == "_FIELD_INITVAR" ||
-        is_rebuilt_otherwise(type, field) || is_stored_otherwise(type, field))
+    if (role_of(field) == "_FIELD_INITVAR") continue;
+    if (!field.attr("hash").is_none() || is_rebuilt_otherwise(type, field) ||
+        is_stored_otherwise(type, field))
       return fmt::format("whose field {} is special", field.attr("name").cast<std::string>());
   }
   return "";
@@ -331,12 +342,6 @@ bool is_special(std::string_view name) {
 
 bool is_flags(py::handle type) {
   return derives_from(type, "enum.Flag");
-}
-
-void combine_flags(py::handle type) {
-  for (int64_t bits = 0; bits < int64_t{1} << py::len(type); ++bits) {
-    if (!type.attr("_value2member_map_").contains(bits)) type(bits);
-  }
 }
 
 bool is_hook(std::string_view name) {
@@ -507,6 +512,12 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
     }
   }
   return fields;
+}
+
+bool has_init_variables(py::handle type) {
+  const py::list fields = py::getattr(type, "__dataclass_fields__", py::dict()).attr("values")();
+  return std::any_of(fields.begin(), fields.end(),
+                     [](py::handle field) { return role_of(field) == "_FIELD_INITVAR"; });
 }
 
 Class outline_of(py::handle type) {

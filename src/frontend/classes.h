@@ -23,8 +23,6 @@ bool is_job_enum(py::handle type);
 
 // Whether it is an enum.Flag.
 bool is_flags(py::handle type);
-// Makes every combination of its flags, which Python would otherwise make as each is first needed.
-void combine_flags(py::handle type);
 
 // Whether it is a special method that Python may call on an instance which has been made.
 bool is_hook(std::string_view name);
@@ -82,6 +80,8 @@ struct FieldOfClass {
   bool is_compared = true;
 };
 std::vector<FieldOfClass> fields_of(py::handle type);
+
+bool has_init_variables(py::handle type);  // As a dataclass with an InitVar has.
 
 // All but its bases, methods and constants.
 Class outline_of(py::handle type);

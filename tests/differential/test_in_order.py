@@ -112,6 +112,7 @@ def test_a_subclass_of_dict_that_the_loop_fills_does_not_outdate_its_picks():
     source = """
         class Tally(dict):
             def __missing__(self, key): return 0
+            def copy(self): return Tally(self)  # So no plain dict can stand for it.
         def job(txns):
             counts = Tally()
             for t in txns:

@@ -12,8 +12,8 @@ import tables
 from harness import check
 
 PRELUDE = """\
-import abc, array, bisect, contextlib, copy, enum, functools, heapq, itertools, logging, math
-import operator, re, statistics, types, typing
+import abc, array, bisect, contextlib, copy, dataclasses, enum, functools, heapq, itertools
+import logging, math, operator, re, statistics, types, typing
 from collections import Counter, OrderedDict, defaultdict, deque
 from dataclasses import dataclass, field
 from decimal import Decimal

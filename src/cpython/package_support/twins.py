@@ -31,7 +31,8 @@ def plain_keys(values: Any, others: set[str]) -> list[Any] | None:
     keys = values.tolist() if is_vector(values, "i") else list(values)
     classes = set(map(type, keys))
     if classes <= {int, np.int64, np.int32} and others <= {"int", "NoneType"}:
-        return list(map(int, keys))
+        # NumPy may compare a larger one as a float.
+        return list(map(int, keys)) if all(abs(int(key)) < 2**53 for key in keys) else None
     return keys if classes <= {str} and others <= {"str", "NoneType"} else None
 
 

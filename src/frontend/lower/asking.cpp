@@ -15,6 +15,7 @@ constexpr std::string_view kTruth = "__bool__ __len__";
 constexpr std::string_view kItems =
     "__iter__ __next__ __reversed__ __len__ __contains__ __getitem__ __setitem__ __delitem__";
 constexpr std::string_view kComparisons = "__hash__ __eq__ __ne__ __lt__ __le__ __gt__ __ge__";
+constexpr std::string_view kEquality = "__hash__ __eq__ __ne__";
 constexpr std::string_view kText = "__str__ __repr__ __format__";
 constexpr std::string_view kNumber = "__int__ __float__ __trunc__ __bytes__ __buffer__";
 
@@ -43,7 +44,7 @@ class Questions {
     }
     // A copy of a container hashes its keys anew, and folds rank the best.
     for (uint32_t id = 0; id < heap_.size(); ++id) {
-      ask_inside({{heap_[id].is(analysis::kSets) ? heap_[id].rest : heap_[id].keys}}, kComparisons);
+      ask_inside({{heap_[id].is(analysis::kSets) ? heap_[id].rest : heap_[id].keys}}, kEquality);
     }
     for (size_t index = 0; index < survey_.loop.facts.size(); ++index) {
       if (survey_.loop.facts[index].best_only)
@@ -103,24 +104,25 @@ class Questions {
                                                                    kinds_of(analysis::kIterator));
       case Op::kCompare:
         if (name.has(kSearches)) ask(operands.subspan(1), kItems);
-        if (!name.has(kIdentifies)) ask_inside(operands, kComparisons);
+        if (!name.has(kIdentifies))
+          ask_inside(operands, name.has(kOrders) ? kComparisons : kEquality);
         return true;
       case Op::kGetItem:
       case Op::kSetItem:
       case Op::kDeleteItem:
         ask(may_be(operands.subspan(1, 1), analysis::kBuilt) ? operands : operands.first(1),
             kItems);
-        return ask_inside(operands.subspan(1, 1), kComparisons), true;
+        return ask_inside(operands.subspan(1, 1), kEquality), true;
       case Op::kUnpack:
       case Op::kForEach:
         return ask(operands, kItems), true;
       case Op::kMakeDict:
         for (size_t i = 0; i < operands.size(); i += 2) {
-          ask_inside(operands.subspan(i, 1), kComparisons);
+          ask_inside(operands.subspan(i, 1), kEquality);
         }
         return true;
       case Op::kMakeSet:
-        return ask_inside(operands, kComparisons), true;
+        return ask_inside(operands, kEquality), true;
       case Op::kFormat:
         return ask_inside(operands, kText), true;
       case Op::kCall:
@@ -150,9 +152,9 @@ class Questions {
     if (may_be(operands.first(1), ~(analysis::kNone | analysis::kSequences | analysis::kDicts)))
       return among(name, {Operation::kAdd, Operation::kDiscard}) &&
              !may_be(operands.first(1), ~(analysis::kNone | analysis::kSets)) &&
-             (ask_inside(operands, kComparisons), true);
+             (ask_inside(operands, kEquality), true);
     if (among(name, {Operation::kGet, Operation::kSetDefault, Operation::kPop}))
-      return ask_inside(operands.subspan(1, operands.size() > 1 ? 1 : 0), kComparisons), true;
+      return ask_inside(operands.subspan(1, operands.size() > 1 ? 1 : 0), kEquality), true;
     if (name == Operation::kExtend) return ask(operands, kItems), true;
     return among(name, {Operation::kAppend, Operation::kAppendLeft, Operation::kInsert,
                         Operation::kPopLeft, Operation::kClear, Operation::kCopy, Operation::kKeys,

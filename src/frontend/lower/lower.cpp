@@ -224,6 +224,7 @@ std::optional<LiveLoop> Lowerer::run() {
   if (!outdated_) check_receivers();
   if (!outdated_) check_caches();
   if (!outdated_) check_timing();
+  if (!outdated_) check_copies();
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
   if ((entries_ || !result_.stand_ins.empty()) && collections_may_need_settings())
@@ -323,7 +324,13 @@ SourceLine Lowerer::line_of(const Node& node) {
 }
 
 void Lowerer::check_assumptions() {
-  outdated_ = outdated_ || (lets_errors_out_ && assumptions_.catches);
+  outdated_ = outdated_ || (lets_errors_out_ && assumptions_.catches) ||
+              (drops_handlers_ && assumptions_.raises_own);
+  for (const std::string& prefix : chosen_prefixes_) {
+    const auto next = set_attributes_.lower_bound(prefix);
+    if (next != set_attributes_.end() && next->starts_with(prefix))
+      unusable_ = "the loop assigns " + *next + ", which getattr may look for";
+  }
   for (const Place& place : settled_) {
     outdated_ = outdated_ || assumptions_.assigned.contains(place);
   }

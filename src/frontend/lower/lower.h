@@ -11,6 +11,7 @@
 #include "cpython/convert.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/lower/births.h"
+#include "frontend/lower/containers.h"
 #include "frontend/lower/outputs.h"
 #include "frontend/place.h"
 #include "frontend/remote/held_entries.h"
@@ -37,6 +38,7 @@ struct LiveLoop {
   std::set<Place> closed_over;
   Writes writes;
   Births births;
+  std::vector<CopiedContainer> copies;
   // A level of the nest that is out of step, where the loops around it could tell.
   std::optional<size_t> must_keep_step;
   // The levels that are out of step, where later code could tell if the loops around them are left.

@@ -62,10 +62,8 @@ bool is_apart(py::handle part, Kinds numbers) {
 // Owed at the job's end, for one place in the keys of one cache.
 struct NumbersApart {
   bool operator()() const {
-    // Otherwise entries may have been dropped.
-    bool apart = option_of(cache, "maxsize").is_none() ||
-                 count_of(cache, "currsize") < option_of(cache, "maxsize").cast<int64_t>() ||
-                 count_of(cache, "misses") == count_of(cache, "currsize");
+    // Otherwise an entry was dropped, or a call raised.
+    bool apart = count_of(cache, "misses") == count_of(cache, "currsize");
     for (const py::handle entries : dicts_in(cache)) {
       for (const py::handle key : entries) {
         if (!PyTuple_Check(key.ptr()) || py::len(key) <= position) continue;

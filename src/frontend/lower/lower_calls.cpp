@@ -112,8 +112,16 @@ Operand Lowerer::call_expression(const Node& node) {
   if (is_super(function.at("value"))) return call_here(super_member(function.at("value"), name));
   const Operand receiver = expression(function.at("value"));
   if (auto view = known_view(receiver, node)) return *view;
-  if (receiver.form == Form::kLive || receiver.form == Form::kInstance) {
+  const auto member = class_of(receiver) ? find_member(class_of(receiver), name) : std::nullopt;
+  const bool is_of_dict = receiver.form == Form::kInstance && member &&
+                          !is_job_class(member->owner) && PyDict_Check(receiver.object.ptr());
+  if (receiver.form == Form::kLive || receiver.form == Form::kError ||
+      (receiver.form == Form::kInstance && !is_of_dict)) {
     return call_here(attribute(receiver, name, &function));
+  }
+  if (receiver.form == Form::kChoice) {
+    return for_each_choice(
+        receiver, [&](const Operand& each) { return call_here(attribute(each, name, &function)); });
   }
   // CPython looks the method up before it evaluates the arguments.
   if ((out_->try_depth() > 0 || function_ != program_.body) && !has_plain_arguments(node))
@@ -136,6 +144,12 @@ Operand Lowerer::call_expression(const Node& node) {
 Operand Lowerer::call(const Operand& callee, Arguments arguments) {
   if (definition(callee) != nullptr) return call_function(callee, std::move(arguments));
   if (callee.form == Form::kLive) return call_live(callee.object, std::move(arguments));
+  if (callee.form == Form::kChoice)
+    return for_each_choice(callee, [&](const Operand& each) { return call(each, arguments); });
+  if (callee.form == Form::kConstant && callee.object.is_none() && function_ == program_.body) {
+    out_->stop("");
+    return callee;
+  }
   if (callee.form == Form::kBound) {
     arguments.prepend(callee.items[0]);
     return call(callee.items[1], std::move(arguments));
@@ -189,6 +203,11 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
                              bool arguments_may_act) {
   const Node& function = call_node.at("func");
   const std::string& name = function.word("attr");
+  const std::vector<Operand>& keys = arguments.positional;
+  if (name == Operation::kGet && arguments.names.empty() && !keys.empty() && keys.size() <= 2) {
+    const Operand fallback = keys.size() == 2 ? keys[1] : Operand::none();
+    if (auto item = choice_in(receiver, keys[0], &fallback)) return *item;
+  }
   const auto typed = [&](const Operand& object) {
     const auto member = find_member(object.object, name);
     if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple &&
@@ -369,6 +388,13 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments,
   if (function.object.is(Models::get().helper("is_subclassed"))) {
     return call_helper(has_packages() ? "is_enum_member_or_numpy_float" : "is_enum_member",
                        std::move(arguments.positional));
+  }
+  if (function.object.is(Models::get().helper("keep_arguments"))) {
+    const Operand error = arguments.positional.front();
+    arguments.positional.erase(arguments.positional.begin());
+    if (!arguments.names.empty()) throw Unsupported{"keywords for an exception"};
+    set_part_of_error(error, "args", Operand::tuple(std::move(arguments.positional)));
+    return Operand::none();
   }
   if (function.object.is(Models::get().helper("unfaithful"))) {
     out_->stop("");

@@ -295,7 +295,16 @@ Operand Lowerer::comparisons(const Node& node, const Operand& left, size_t first
 }
 
 Operand Lowerer::compare(const std::string& relation, const Operand& left, const Operand& right) {
+  if (relation.starts_with("is") && left.form == Form::kChoice) {
+    return for_each_choice(left,
+                           [&](const Operand& each) { return compare(relation, each, right); });
+  }
   if (relation.starts_with("is")) {
+    // No register holds it there.
+    if (operating_ && left.form != Form::kLive && right.form == Form::kLive &&
+        right.object.ptr() == Py_NotImplemented) {
+      return Operand::constant(py::bool_(relation != Operation::kIs));
+    }
     if (const auto same = known_identity(left, right)) {
       return Operand::constant(py::bool_(*same == (relation == Operation::kIs)));
     }
@@ -325,6 +334,7 @@ Operand Lowerer::subscript(const Operand& container, const Operand& index) {
     }
   }
   if (auto item = known_item(container, index)) return *item;
+  if (auto item = choice_in(container, index)) return *item;
   if (container.form != Form::kLive) return get_item(container, index);
   const py::object& live = container.object;
   if (!is_list_of_names(live) && !is_job_enum(live)) throw Unsupported{"a subscript of a class"};

@@ -61,6 +61,7 @@ void Lowerer::define_function(FunctionIndex index, const std::string& name, uint
   const Scoped current(here_, &root);
   const Scoped site(call_site_, static_cast<const Node*>(nullptr));
   const Scoped callers(inlining_, {});
+  const Scoped attempts(attempts_, {});
   std::vector<Operand> arguments;
   while (arguments.size() < captures + parameters) {
     arguments.push_back(Operand::in(emitter.new_register()));
@@ -117,6 +118,7 @@ uint32_t Lowerer::arity_as_value(const py::object& callable) const {
   if (!is_method && !py::hasattr(callable, "func")) return 1;
   const py::object inner = callable.attr(is_method ? "__func__" : "func");
   const Node* node = definition(Operand::live(inner));
+  if (PyType_Check(inner.ptr())) return 0;  // As a factory.
   if (node == nullptr) throw Unsupported{"the function " + name_for_people(inner)};
   const size_t bound = is_method ? 1 : py::len(callable.attr("args"));
   const py::dict keywords = is_method ? py::dict() : py::dict(callable.attr("keywords"));

@@ -108,6 +108,7 @@ void LiveLoop::finish() {
     note_lookups(index);
   }
   births.settle();
+  std::ranges::for_each(copies, &CopiedContainer::copy_back);
   writes.make();
 }
 

@@ -46,6 +46,7 @@ std::string Lowerer::name_for_people(py::handle callable) {
 Operand Lowerer::call_library(const std::string& name, const py::object& callee,
                               Arguments arguments) {
   if (auto result = call_of_protocol(name, arguments)) return *result;
+  if (auto result = known_walk(name, arguments)) return *result;
   if (auto result = call_intrinsic(name, arguments)) return *result;
   if (auto result = call_model(name, callee, arguments)) return *result;
   if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
@@ -57,6 +58,13 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
       arguments.names.empty()) {
     return of_dataclass(arguments.positional.front(),
                         [&](const Operand& object) { return fields_as_dict(object, true); });
+  }
+  if (name == "dataclasses.astuple" && arguments.positional.size() == 1 &&
+      arguments.names.empty()) {
+    return of_dataclass(arguments.positional.front(), [&](const Operand& object) {
+      const Operand values = emit(Op::kCallMethod, {fields_as_dict(object, true)}, "values");
+      return emit(Op::kCallLibrary, {values}, "builtins.tuple");
+    });
   }
   if (name == Operation::kPrint) return print(arguments);
   if (name == Operation::kDefaultDict && !arguments.positional.empty()) {
@@ -263,6 +271,7 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const bool getting = name == Operation::kGetattr && (given.size() == 2 || given.size() == 3);
   if (!getting && !(name == Operation::kHasattr && given.size() == 2)) return std::nullopt;
   const auto field = settled_value(given[1]);
+  if (!field && getting && first.form == Form::kInstance) return choice_of_method(given);
   if (!field && getting && first.form == Form::kRecord) return emit(Op::kFieldByName, {given[1]});
   if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;
   const auto attribute_name = field->cast<std::string>();
@@ -317,6 +326,8 @@ Operand Lowerer::print(const Arguments& arguments) {
 Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
   const std::string type = library_name(py::type::handle_of(callee)).value_or("");
   if (type == "functools._lru_cache_wrapper") return call_cached(callee, std::move(arguments));
+  if (type == "typing.NewType" && arguments.positional.size() == 1 && arguments.names.empty())
+    return arguments.positional.front();
   if (type == "functools.partial") {
     std::vector<Operand> positional;
     for (py::handle value : callee.attr("args")) {

@@ -40,7 +40,8 @@ bool only_writes(py::handle handler) {
 }
 
 bool only_writes_lines(py::handle logger) {
-  if (py::len(logger.attr("filters")) > 0 || !only_writes(logging().attr("lastResort")) ||
+  if (!py::hasattr(logger, "handlers") || py::len(logger.attr("filters")) > 0 ||
+      !only_writes(logging().attr("lastResort")) ||
       !logging().attr("_logRecordFactory").is(logging().attr("LogRecord"))) {
     return false;
   }
@@ -55,14 +56,19 @@ bool only_writes_lines(py::handle logger) {
 }  // namespace
 
 bool is_logger(py::handle object) {
-  return std::string_view(Py_TYPE(object.ptr())->tp_name).ends_with("Logger") && logging() &&
-         is_stock(object, {"Logger", "RootLogger"});
+  return among(Py_TYPE(object.ptr())->tp_name, {"Logger", "RootLogger", "LoggerAdapter"}) &&
+         logging() && is_stock(object, {"Logger", "RootLogger", "LoggerAdapter"});
 }
 
 bool Lowerer::is_enabled(const py::object& logger, const py::object& level) {
   const auto rely_on = [&](py::handle object, const char* attribute) {
     settled_.insert(Place::in_dict(object.attr("__dict__"), attribute));
   };
+  if (!py::hasattr(logger, "handlers")) {  // An adapter.
+    rely_on(logger, "logger");
+    if (!is_logger(logger.attr("logger"))) throw Unsupported{"this adapter of a logger"};
+    return is_enabled(logger.attr("logger"), level);
+  }
   rely_on(logger, "disabled");
   rely_on(logger.attr("manager"), "_disable");
   for (py::object each = logger; !each.is_none(); each = each.attr("parent")) {

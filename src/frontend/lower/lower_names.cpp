@@ -238,6 +238,15 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
     if (is_option || is_instance || is_live) settled_.insert(place);
     if (is_option) return Operand::constant(object);
     if (is_live) return Operand::live(object);
+    if (extends_dict_plainly(py::type::handle_of(object)) && !shares_attributes(object) &&
+        !assumptions_.whole.contains(object.ptr())) {
+      exploded_.insert(object.ptr());
+      return {.form = Form::kInstance, .object = object, .place = place, .names = {name}};
+    }
+    if (auto copy = is_instance ? std::nullopt : read_copy(object, name)) {
+      settled_.insert(place);
+      return *copy;
+    }
     if (is_table_of_code(object) && !assumptions_.whole.contains(object.ptr())) {
       settled_.insert(place);
       exploded_.insert(object.ptr());
@@ -308,8 +317,12 @@ Register Lowerer::reg(const Operand& operand) {
       return out_->value({.op = Op::kRecord});
     case Form::kTuple:
       return emit(Op::kMakeTuple, operand.items).reg;
-    case Form::kContainer:
     case Form::kInstance:
+      if (PyDict_Check(operand.object.ptr())) {
+        if (const auto copy = read_copy(operand.object, operand.names.front())) return copy->reg;
+      }
+      [[fallthrough]];
+    case Form::kContainer:
       assumptions_.whole.insert(operand.object.ptr());
       return out_->constant(Value::none());
     case Form::kClosure:
@@ -325,6 +338,15 @@ Register Lowerer::reg(const Operand& operand) {
     case Form::kGenerator:
       reconsider(operand);
       throw Unsupported{"a generator that is stored, or passed to this function"};
+    case Form::kError:
+      if (definition(Operand::live(find_member(operand.object, "__init__")->value)) != nullptr)
+        throw Unsupported{"an exception that is kept, whose class has its own __init__"};
+      // Each use would make another.
+      if (std::exchange(operand.activation->emitter, out_) != nullptr)
+        throw Unsupported{"an exception that is kept twice"};
+      return construct(operand.object, {part_of_error(operand, "args").items}).reg;
+    case Form::kChoice:
+      throw Unsupported{"a method or a class from a table, used as a value"};
     case Form::kStructTime:
       throw Unsupported{"a struct_time that is kept, or used as a tuple"};
     default:

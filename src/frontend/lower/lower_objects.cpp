@@ -111,6 +111,10 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
   if (object.form == Form::kStructTime) return field_of_struct_time(object, name);
   if (object.form == Form::kLive) return live_attribute(object.object, name);
   if (object.form == Form::kInstance) return instance_attribute(object, name);
+  if (object.form == Form::kError) return part_of_error(object, name);
+  if (object.form == Form::kChoice)
+    return for_each_choice(object,
+                           [&](const Operand& each) { return attribute(each, name, site); });
   const auto plain = [&](const Operand& value) { return emit(Op::kGetAttribute, {value}, name); };
   const auto typed = [&](const Operand& value) {
     const auto member = find_member(value.object, name);
@@ -136,6 +140,8 @@ bool Lowerer::is_of_class(const Member& member, const std::string& name) const {
 }
 
 Operand Lowerer::live_attribute(const py::object& object, const std::string& name) {
+  if (name == "name" && library_name(py::type::handle_of(object)) == "dataclasses.Field")
+    return Operand::constant(object.attr("name"));
   if (is_logger(object)) {
     py::object method = py::getattr(object, name.c_str(), py::none());
     if (PyMethod_Check(method.ptr())) return Operand::live(std::move(method));
@@ -273,6 +279,10 @@ Operand Lowerer::bind_member(const Member& member, const std::string& name, cons
 void Lowerer::set_attribute(const Operand& object, const std::string& name, const Operand& value,
                             const Node* site) {
   if (object.form == Form::kLive) return set_shared_attribute(object.object, name, value);
+  if (object.form == Form::kError) {
+    if (name == "args") throw Unsupported{"an assignment to an exception's args"};
+    return set_part_of_error(object, name, value);
+  }
   set_attributes_.insert(name);
   if (function_ != program_.body && assumptions_.set_unseen.insert(name).second)
     outdated_ = outdated_ || called_late_.contains(name);
@@ -415,6 +425,9 @@ Operand Lowerer::super_member(const Node& call, const std::string& name) {
       name == "__init__") {
     return Operand::live(Models::get().helper("do_nothing"));
   }
+  if (member && self.form == Form::kError && name == "__init__" && !is_job_class(member->owner))
+    return {.form = Form::kBound,
+            .items = {self, Operand::live(Models::get().helper("keep_arguments"))}};
   if (!member || !is_job_class(member->owner)) throw Unsupported{"super()." + name};
   return bind_member(*member, name, self, type);
 }
@@ -480,6 +493,7 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
 Operand Lowerer::construct_from_fields(const py::object& type, Arguments arguments) {
   const std::vector<FieldOfClass> fields = fields_of(type);
   const auto wrong = [&] { return Unsupported{"these arguments for " + name_for_people(type)}; };
+  if (has_init_variables(type)) throw Unsupported{"the making of a dataclass with an InitVar"};
   const py::object defaults = py::getattr(type.attr("__init__"), "__kwdefaults__", py::none());
   if (!defaults.is_none()) rely_on_defaults(defaults);
   std::vector<std::string> names;
@@ -515,6 +529,7 @@ Operand Lowerer::construct_from_fields(const py::object& type, Arguments argumen
 
 // A named tuple's _replace, and dataclasses.replace.
 Operand Lowerer::replace_fields(const Operand& object, Arguments changes) {
+  if (has_init_variables(object.object)) throw Unsupported{"replace beside an InitVar"};
   if (!changes.positional.empty()) throw Unsupported{"_replace with positional arguments"};
   for (const FieldOfClass& field : fields_of(object.object)) {
     if (!field.by_name || std::ranges::count(changes.names, field.name) > 0) continue;
@@ -573,6 +588,7 @@ void Lowerer::add_members(uint32_t index) {
   const py::object type = result_.definitions.classes[index];
   if (kind_of_class(type) == ClassKind::kEnum) {
     for (auto [name, member] : py::dict(type.attr("__members__"))) {
+      if (!name.equal(py::object(member.attr("_name_")))) continue;  // An alias.
       program_.classes[index].constants[name.cast<std::string>()] =
           to_value(member.attr("value"), result_.definitions);
     }

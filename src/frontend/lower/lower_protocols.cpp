@@ -1,6 +1,8 @@
 // What the job's classes do behind syntax and library calls: containers' methods, enums, and the
 // conversions of named tuples and dataclasses.
 #include "frontend/classes.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
 #include "program/operations.h"
 
@@ -17,7 +19,7 @@ Operand Lowerer::with_method(const Operand& receiver, const std::string& name, c
     const bool has_it = definition(method) != nullptr && (!usable || usable(class_of(object)));
     return has_it ? use(method, object) : otherwise(object);
   };
-  if (receiver.form == Form::kInstance) return typed(receiver);
+  if (receiver.form == Form::kInstance || receiver.form == Form::kError) return typed(receiver);
   return dispatch(receiver, name, nullptr, typed, otherwise);
 }
 
@@ -47,8 +49,13 @@ Operand Lowerer::truth(const Operand& value) {
   const auto known = [](bool is_true) { return Operand::constant(py::bool_(is_true)); };
   if (value.form == Form::kTuple) return known(!value.items.empty());
   if (value.form == Form::kContainer) return known(py::len(value.object) > 0);
+  if (value.form == Form::kChoice) {
+    return for_each_choice(
+        value, [&](const Operand& each) { return emit(Op::kUnary, {truth(each)}, "bool"); });
+  }
   if (value.form == Form::kRecord || value.form == Form::kClosure || value.form == Form::kBound ||
-      (value.form == Form::kLive && !PyType_Check(value.object.ptr()))) {
+      (value.form == Form::kLive &&
+       (!PyType_Check(value.object.ptr()) || Py_IS_TYPE(value.object.ptr(), &PyType_Type)))) {
     return known(true);
   }
   if (value.form == Form::kInstance && !find_member(class_of(value), "__bool__") &&
@@ -91,7 +98,11 @@ Operand Lowerer::as_text(const Operand& value, const std::string& conversion,
     };
     return with_method(object, name, usable, inlined, rest);
   };
-  const Typed by_repr = [&](const Operand& object) { return by(object, "__repr__", otherwise); };
+  const Typed by_repr = [&](const Operand& object) {
+    const bool is_message = object.form == Form::kError && conversion != "r" &&
+                            !is_job_class(find_member(object.object, "__format__")->owner);
+    return is_message ? message_of(object) : by(object, "__repr__", otherwise);
+  };
   return conversion == "r" ? by_repr(value) : by(value, "__str__", by_repr);
 }
 
@@ -104,7 +115,7 @@ std::optional<Operand> Lowerer::call_of_protocol(const std::string& name, Argume
       "builtins.tuple", "math.fsum",    "statistics.mean",    "statistics.median"};
   if (arguments.positional.size() != 1) return std::nullopt;
   Operand& first = arguments.positional.front();
-  if (first.form != Form::kRegister && first.form != Form::kInstance) return std::nullopt;
+  if (first.form != Form::kRegister && !class_of(first)) return std::nullopt;
   if (walkers.contains(name)) first = own_iterator(first, std::identity());
   if (!arguments.names.empty()) return std::nullopt;
   const auto plain = [&](const Operand& value) { return emit(Op::kCallLibrary, {value}, name); };
@@ -124,6 +135,7 @@ Operand Lowerer::own_iterator(const Operand& iterable, const Typed& otherwise) {
     if (iterator.form == Form::kGenerator || iterator.is_iterator) return iterator;
     throw Unsupported{"an __iter__ that neither yields nor returns iter(...)"};
   };
+  const Scoped walked(walks_result_, true);
   return special_method(iterable, "__iter__", {}, checked, otherwise);
 }
 
@@ -150,8 +162,16 @@ Operand Lowerer::membership(const std::string& relation, const Operand& item,
 }
 
 Operand Lowerer::get_item(const Operand& container, const Operand& index) {
-  return special_method(container, "__getitem__", {index}, std::identity(),
-                        [&](const Operand& plain) { return emit(Op::kGetItem, {plain, index}); });
+  const auto plain = [&](const Operand& object) { return emit(Op::kGetItem, {object, index}); };
+  if (container.form == Form::kInstance && PyDict_Check(container.object.ptr())) {
+    const auto unless_present = [&](const Operand& missing, const Operand& self) {
+      return choose(
+          emit(Op::kCompare, {index, self}, "in"), [&] { return plain(self); },
+          [&] { return call_function(missing, {{self, index}}); });
+    };
+    return with_method(container, "__missing__", {}, unless_present, plain);
+  }
+  return special_method(container, "__getitem__", {index}, std::identity(), plain);
 }
 
 void Lowerer::set_item(const Operand& container, const Operand& index, const Operand& value) {
@@ -169,8 +189,20 @@ Operand Lowerer::enum_member(py::handle member) {
 // The class itself is called only for a value that it may lack.
 Operand Lowerer::enum_by_value(const py::object& type, const Operand& value) {
   plain_value(type);
-  if (is_flags(type)) combine_flags(type);
-  const Operand members = read_object(type.attr("_value2member_map_"), name_for_people(type));
+  py::object by_value = type.attr("_value2member_map_");
+  if (is_flags(type)) {
+    constexpr const char* kCombinations = "<combinations of flags>";
+    if (current_run().banned.contains(kCombinations)) throw Unsupported{"a combination of flags"};
+    const py::cpp_function give_up([] {
+      for_python([]() -> py::object { give_up_model(kCombinations); });
+      throw py::error_already_set();
+    });
+    py::object& combinations = assumptions_.flags[type.ptr()];
+    if (!combinations) combinations = Models::get().helper("combine_flags")(type, give_up);
+    by_value = combinations;
+    checked_as(value, "builtins.int");
+  }
+  const Operand members = read_object(by_value, name_for_people(type));
   Operand found;
   stop_on("builtins.TypeError", [&] { found = emit(Op::kCallMethod, {members, value}, "get"); });
   if (has_own_missing(type) || is_flags(type)) {

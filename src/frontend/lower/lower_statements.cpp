@@ -31,6 +31,14 @@ std::vector<const Node*> names_in_annotations(const Node& function) {
   return names;
 }
 
+bool is_deleted(const Node& function, const std::string& name) {
+  bool deleted = false;
+  walk(function, [&](const Node& node) {
+    return !(deleted |= bound_name(node) == name && node.word("ctx") != "Store");
+  });
+  return deleted;
+}
+
 bool is_starred(const Node* node) {
   return node->kind == Syntax::kStarred;
 }
@@ -104,6 +112,7 @@ void Lowerer::statement(const Node& node) {
     case Syntax::kReturn:
       return here_->on_return ? return_value(node.child("value")) : return_in_driver(node);
     case Syntax::kRaise:
+      if (raise_to_handler(node)) return;
       return raise({node.child("exc"), node.child("cause")}, [&] {
         if (node.child("exc") == nullptr) {
           if (here_->handling.empty()) throw Unsupported{"a bare raise outside except"};
@@ -264,7 +273,18 @@ void Lowerer::augmented_assignment(const Node& node) {
   };
   if (target.kind == Syntax::kName) {
     cover(target);
-    return write_name(target.word("id"), combined(read_name(target.word("id"))));
+    const std::string& name = target.word("id");
+    const Local* const local = find_local(name).second;
+    // A handler may be lowered inside the operand, and is no part of the update.
+    if (!attempts_.empty() && local != nullptr && local->place && local->place->is_slot() &&
+        local->place->get() && count_bindings(node, name) == 1 &&
+        !is_deleted(*here_->function, name)) {
+      const Operand operand = expression(node.at("value"));
+      const Scoped site(call_site_, &node);
+      return write_name(
+          name, operate(Op::kInPlace, symbol_of(node.word("op")), read_name(name), operand));
+    }
+    return write_name(name, combined(read_name(name)));
   }
   const Operand object = expression(target.at("value"));
   if (target.kind == Syntax::kAttribute) {

@@ -1,5 +1,6 @@
 // The try statement, and the with statement.
 #include "cpython/objects.h"
+#include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/liveness.h"
 #include "program/operations.h"
@@ -45,23 +46,46 @@ void Lowerer::try_statement(const Node& node) {
 }
 
 void Lowerer::try_except(const Node& node) {
-  const Nodes handlers = node.list("handlers");
-  const auto body = [&] { statements(node.list("body")); };
-  if (handlers.empty()) return body();
-  std::vector<Register> classes;
-  for (const Node* handler : handlers) {
-    const std::vector<Register> caught = exception_classes(*handler);
-    classes.insert(classes.end(), caught.begin(), caught.end());
-  }
+  if (node.list("handlers").empty()) return statements(node.list("body"));
   const Label whole = out_->new_label();
+  Attempt attempt{.outer_depth = out_->try_depth(),
+                  .end = out_->exit(Op::kLeave, whole),
+                  .activation = here_,
+                  .level = level_,
+                  .loops = here_->loops,
+                  .inlining = inlining_};
+  std::vector<const Node*> handlers;
+  std::vector<Register> classes;
+  for (const Node* handler : node.list("handlers")) {
+    const std::vector<Operand> caught = classes_caught_by(*handler);
+    std::vector<py::object>& types = attempt.handlers.emplace_back(handler, 0).second;
+    std::ranges::transform(caught, std::back_inserter(types), &Operand::object);
+    const auto is_own = [](const Operand& type) {
+      return type.form == Form::kLive && is_job_class(type.object) &&
+             PyExceptionClass_Check(type.object.ptr());
+    };
+    if (!assumptions_.raises_own && std::ranges::all_of(caught, is_own)) {
+      drops_handlers_ = true;
+      continue;
+    }
+    handlers.push_back(handler);
+    std::ranges::copy(exception_classes(caught), std::back_inserter(classes));
+  }
+  const auto body = [&] {
+    std::vector<Attempt> attempts = attempts_;
+    attempts.emplace_back(std::move(attempt)).depth = out_->try_depth();
+    const Scoped enclosing(attempts_, std::move(attempts));
+    statements(node.list("body"));
+  };
+  const auto on_error = [&](Register error) {
+    std::vector<Register> handling = here_->handling;
+    handling.push_back(error);
+    const Scoped enclosing(here_->handling, std::move(handling));
+    handle(handlers, error);
+    if (!node.list("orelse").empty()) out_->jump(out_->exit(Op::kLeave, whole));
+  };
   out_->block(whole, [&] {
-    out_->try_except(std::move(classes), body, [&](Register error) {
-      std::vector<Register> handling = here_->handling;
-      handling.push_back(error);
-      const Scoped enclosing(here_->handling, std::move(handling));
-      handle(handlers, error);
-      if (!node.list("orelse").empty()) out_->jump(out_->exit(Op::kLeave, whole));
-    });
+    handlers.empty() ? body() : out_->try_except(std::move(classes), body, on_error);
     statements(node.list("orelse"));
   });
 }
@@ -116,19 +140,18 @@ void Lowerer::handle(Nodes handlers, Register error) {
     out_->try_finally([&] { statements(handler.list("body")); }, [&] { delete_name(name); });
   };
   if (handlers.size() == 1) return body();
-  const Operand classes =
-      Operand::in(out_->value({.op = Op::kMakeTuple, .arguments = exception_classes(handler)}));
+  const Operand classes = Operand::in(out_->value(
+      {.op = Op::kMakeTuple, .arguments = exception_classes(classes_caught_by(handler))}));
   when(emit(Op::kCallLibrary, {Operand::in(error), classes}, "builtins.isinstance"), body,
        [&] { handle(handlers.subspan(1), error); });
 }
 
 // Python looks at these only once there is an exception, so they must be sure to be classes.
-std::vector<Register> Lowerer::exception_classes(const Node& handler) {
-  if (handler.child("type") == nullptr) {
-    return {out_->constant(Value::library("builtins.BaseException"))};
-  }
+std::vector<Operand> Lowerer::classes_caught_by(const Node& handler) {
+  if (handler.child("type") == nullptr)
+    return {Operand::live(library_object("builtins.BaseException"))};
   const Operand type = expression(handler.at("type"));
-  return exception_classes(type.form == Form::kTuple ? type.items : std::vector{type});
+  return type.form == Form::kTuple ? type.items : std::vector{type};
 }
 
 std::vector<Register> Lowerer::exception_classes(const std::vector<Operand>& types) {

@@ -27,8 +27,11 @@ struct Assumptions {
   std::set<std::pair<PyObject*, std::string>> hidden;
   // Names such as `update` that some instance in the loop has as an attribute of its own.
   Names stored_methods;
-  std::set<PyObject*> asked;   // Classes whose special methods may run without being inlined.
-  std::set<PyObject*> cached;  // Functions that their caches might make give other results.
+  std::set<PyObject*> asked;     // Classes whose special methods may run without being inlined.
+  std::set<PyObject*> cached;    // Functions that their caches might make give other results.
+  std::set<PyObject*> uncopied;  // Containers for which a plain copy will not do (containers.h).
+  std::map<PyObject*, py::object> flags;  // By class: all its combinations, by their bits.
+  bool raises_own = false;                // One of the job's exceptions may be really raised.
   Names set_unseen;            // Attributes that are assigned by code that is not inlined.
   bool has_operators = false;  // Some class has a special method.
   bool catches = false;        // Some try statement may be around a function that is not inlined.
@@ -77,6 +80,18 @@ class Lowerer {
     FunctionIndex function = 0;
     Register receiver = kNoRegister;
     std::string member;
+  };
+
+  // A try statement whose body is being lowered, with what its handlers are lowered in.
+  struct Attempt {
+    std::vector<std::pair<const Node*, std::vector<py::object>>> handlers;  // With their classes.
+    uint32_t outer_depth = 0;  // Of kTry instructions: around it,
+    uint32_t depth = 0;        // and in its body.
+    Jump end;
+    Activation* activation = nullptr;
+    size_t level = 0;
+    std::vector<Activation::Loop> loops;
+    std::vector<const Activation*> inlining;
   };
 
   // An argument of a cached function, with its place in the cache's keys; or, at SIZE_MAX, its
@@ -180,7 +195,7 @@ class Lowerer {
   void try_except(const Node& node);
   void with_statement(const Node& node, Nodes items);
   void handle(Nodes handlers, Register error);
-  std::vector<Register> exception_classes(const Node& handler);
+  std::vector<Operand> classes_caught_by(const Node& handler);
   std::vector<Register> exception_classes(const std::vector<Operand>& types);
 
   // lower_tables.cpp: small containers of functions or instances, such as a list of rules.
@@ -189,6 +204,11 @@ class Lowerer {
   bool is_table_of_code(py::handle object, int depth = 0) const;
   std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
   std::optional<Operand> known_item(const Operand& container, const Operand& index);
+  std::optional<Operand> known_walk(const std::string& name, Arguments& arguments);
+  std::optional<Operand> choice_in(const Operand& table, const Operand& key,
+                                   const Operand* otherwise = nullptr);
+  std::optional<Operand> choice_of_method(const std::vector<Operand>& given);
+  Operand for_each_choice(const Operand& choice, const Typed& use);
   std::optional<Operand> known_view(const Operand& container, const Node& call);
 
   // lower_timing.cpp: code that runs earlier or later than CPython would run it.
@@ -204,6 +224,19 @@ class Lowerer {
   Operand call_output(const py::object& output, const py::object& method,
                       const Arguments& arguments);
   void check_outputs();
+
+  // lower_raises.cpp
+  bool raise_to_handler(const Node& node);
+  bool run_handler(const Attempt& attempt, const Node& handler,
+                   const std::function<Operand()>& make);
+  Operand make_error(const py::object& type, Arguments arguments);
+  Operand part_of_error(const Operand& error, const std::string& name);
+  void set_part_of_error(const Operand& error, const std::string& name, const Operand& value);
+  Operand message_of(const Operand& error);
+
+  // containers.cpp
+  std::optional<Operand> read_copy(const py::object& object, const std::string& name);
+  void check_copies();
 
   // births.cpp
   void note_birth(const Place& attribute);
@@ -404,10 +437,12 @@ class Lowerer {
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
+  std::vector<Attempt> attempts_;
   std::vector<CacheKey> cache_keys_;
   // The members of classes that were taken to be what any instance gives for their names.
   std::set<std::pair<PyObject*, std::string>> unhidden_;
   std::multiset<std::string> set_attributes_;  // One for each assignment so far.
+  Names chosen_prefixes_;                      // Of the methods among which getattr chooses.
   Names called_late_;  // Those that are called, and looked up after arguments that may run code.
   Names draining_methods_;  // Those that were given a generator, and taken for a container's.
   std::vector<ReadAhead> read_aheads_;
@@ -419,6 +454,7 @@ class Lowerer {
   std::optional<VariableIndex> unused_dict_;
 
   bool stop_reads_state_ = false;  // In a way that the program does not show.
+  bool drops_handlers_ = false;    // Of the job's exceptions, taking it that none is really raised.
   bool lets_errors_out_ = false;   // Of a function, taking it that none of its callers catches.
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
@@ -433,7 +469,8 @@ class Lowerer {
   std::deque<Activation> activations_;
   std::vector<const Activation*> inlining_;
   bool any_dict_is_table_ = false;
-  bool operating_ = false;  // Inside an inlined method of an operator.
+  bool walks_result_ = false;  // Of the `__iter__` that is being inlined.
+  bool operating_ = false;     // Inside an inlined method of an operator.
   size_t level_ = 0;
   Activation* here_ = nullptr;
   const Node* call_site_ = nullptr;

@@ -35,6 +35,8 @@ enum class Form : uint8_t {
   kClosure,    // `node`, defined in `activation`, with `items` as the defaults of `names`.
   kGenerator,  // `activation`, not yet started.
   kStructTime,  // A time.struct_time, as the datetime items[0].
+  kError,       // An exception of class `object` that is never made. `activation` has its parts.
+  kChoice,      // The one of items[1...] whose place among those is the int items[0].
   kBound,       // Function items[1], with items[0] as its first argument.
 };
 
@@ -76,7 +78,8 @@ struct Operand {
 // The job's class that the operand is known to be an instance of; else null.
 inline py::object class_of(const Operand& operand) {
   if (operand.form == Form::kInstance) return py::type::of(operand.object);
-  return operand.form == Form::kRegister ? operand.object : py::object();
+  return operand.form == Form::kRegister || operand.form == Form::kError ? operand.object
+                                                                         : py::object();
 }
 
 struct Arguments {

@@ -48,6 +48,27 @@ py::set classes_in(const Abstract& value) {
   return classes;
 }
 
+bool has_class(py::handle object, std::string_view name) {
+  return Py_TYPE(object.ptr())->tp_name == name;
+}
+
+// NumPy drops the NULs at a text's end, and pandas may refuse a span of centuries.
+void stop_if_odd(Register value, Kinds kind, Builder& out) {
+  constexpr int64_t kMostDays = 100'000;
+  const Register type =
+      out.constant(Value::library(kind == kStr ? "builtins.str" : "datetime.timedelta"));
+  const auto is_odd = [&] {
+    if (kind == kStr)
+      return out.call_method("endswith", {value, out.constant(Value::str(std::string(1, '\0')))});
+    const Register days =
+        out.value({.op = Op::kGetAttribute, .arguments = {value}, .name = "days"});
+    return out.compare(out.call("builtins.abs", {days}), ">",
+                       out.constant(Value::integer(kMostDays)));
+  };
+  out.branch(out.call("builtins.isinstance", {value, type}),
+             [&] { out.branch(is_odd(), [&] { out.stop(); }); });
+}
+
 class Twins {
  public:
   explicit Twins(LiveLoop& loop)
@@ -146,7 +167,11 @@ class Twins {
     const py::object twin =
         value ? ask(purpose, value, classes_in(types_[other]), more...) : py::object();
     if (!twin) return false;
-    changes_[&step] = [position, variable = add_variable(twin)](Instruction& own, Builder& out) {
+    const Kinds doubtful = types_[other].kinds & (has_class(twin, "datetime.timedelta") ? kTimedelta
+                                                  : has_class(value, "numpy.ndarray")   ? kStr
+                                                                                        : 0);
+    changes_[&step] = [=, variable = add_variable(twin)](Instruction& own, Builder& out) {
+      if (doubtful != 0) stop_if_odd(other, doubtful, out);
       own.arguments[position] = out.load(variable);
       out.keep(std::move(own));
     };

@@ -39,6 +39,27 @@ def require_no_negative_zero(value: Any) -> None:
                 unfaithful()
 
 
+def combine_flags(flags: Any, give_up: Callable[[], None]) -> dict[int, Any]:
+    """Every combination, by its bits. Python makes each when it is first needed, and from then on
+    finds it by an equal float too. So such a search for one that is made here gives up."""
+
+    class Bits(int):
+        __hash__ = int.__hash__
+
+        def __eq__(self, other: Any) -> bool:
+            if not isinstance(other, int):
+                give_up()
+            return int.__eq__(self, other)
+
+    known = flags._value2member_map_
+    for bits in range(1 << len(flags)):
+        if bits not in known:
+            made = flags(bits)
+            del known[bits]
+            known[Bits(bits)] = made
+    return {bits: known[bits] for bits in range(1 << len(flags))}
+
+
 def bits_of(flags: Any, other: Any) -> Any:
     if not isinstance(other, flags.__class__):
         unfaithful()
@@ -62,6 +83,8 @@ def flags_xor(flags: Any, other: Any) -> Any:
 
 @method("enum.Flag.__invert__")
 def flags_inverted(flags: Any) -> Any:
+    if isinstance(flags, int):  # What an IntFlag gives may depend on earlier inversions.
+        unfaithful()
     bits = flags.value
     for flag in flags.__class__:
         bits ^= flag.value
@@ -96,23 +119,28 @@ def each_flag(flags: Any) -> Iterator[Any]:
 # Of functools.total_ordering, for the usual class, which defines __lt__.
 
 
-def is_less(left: Any, right: Any) -> Any:
-    less = left.__lt__(right)
-    if not isinstance(less, bool):
-        unfaithful()
-    return less
-
-
 @method("functools._gt_from_lt")
 def is_greater(left: Any, right: Any) -> Any:
-    return not is_less(left, right) and left != right
+    less = left.__lt__(right)
+    return less if less is NotImplemented else not less and left != right
 
 
 @method("functools._le_from_lt")
 def is_at_most(left: Any, right: Any) -> Any:
-    return is_less(left, right) or left == right
+    less = left.__lt__(right)
+    return less if less is NotImplemented else less or left == right
 
 
 @method("functools._ge_from_lt")
 def is_at_least(left: Any, right: Any) -> Any:
-    return not is_less(left, right)
+    less = left.__lt__(right)
+    return less if less is NotImplemented else not less
+
+
+def keep_arguments(error: Any, *arguments: Any) -> None:
+    """Stands for BaseException.__init__."""
+
+
+def items_of(table: Any) -> Iterator[Any]:
+    for item in table:
+        yield item

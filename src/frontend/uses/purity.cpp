@@ -84,9 +84,10 @@ bool only_looks(const Node& use, int depth, const JobSource& source) {
     return is_only_looked_at(user.at("targets"), depth, source);
   if (user.kind == Syntax::kCall && use.role == "args") {
     const std::string_view name = last_name(user.at("func"));
-    const bool reads =
-        name == "len" || (depth == 1 && among(name, {"bisect", "bisect_left", "bisect_right",
-                                                     "enumerate", "max", "min", "sorted", "zip"}));
+    const bool picks_item = among(name, {"max", "min"}) && user.list("args").size() == 1;
+    const bool walks = picks_item || among(name, {"bisect", "bisect_left", "bisect_right",
+                                                  "enumerate", "sorted", "zip"});
+    const bool reads = name == "len" || (depth == 1 && walks);
     return reads && std::ranges::none_of(source.units(), [&](const auto& unit) {
              return std::ranges::any_of(unit->tree->nodes, [&](const Node& node) {
                return bound_name(node) == name && !is_set_up(node) &&

@@ -1,0 +1,326 @@
+#include "frontend/lower/containers.h"
+
+#include <algorithm>
+
+#include "analysis/edit.h"
+#include "base/text.h"
+#include "cpython/objects.h"
+#include "frontend/classes.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/interrupt.h"
+#include "frontend/lower/lowerer.h"
+#include "program/operations.h"
+
+namespace chunkwise {
+namespace {
+
+using namespace analysis;
+
+// The name under which the copies are banned, like a model.
+constexpr const char* kCopiedContainers = "<copied containers>";
+
+// Its type code, with "B" for a bytearray. Empty for anything else, and where items are rounded.
+std::string code_of_array(py::handle object) {
+  if (PyByteArray_CheckExact(object.ptr())) return "B";
+  if (std::string_view(Py_TYPE(object.ptr())->tp_name) != "array.array") return "";
+  const auto code = object.attr("typecode").cast<std::string>();
+  return std::string_view("bBhHiIlLqQd").find(code) != std::string_view::npos ? code : "";
+}
+
+bool is_sequence(py::handle object) {
+  return PyList_CheckExact(object.ptr()) || PyTuple_CheckExact(object.ptr());
+}
+
+// The first of its bases that is the library's.
+py::object library_base(py::handle type) {
+  for (const py::handle base : type.attr("__mro__")) {
+    if (!is_job_class(base)) return py::reinterpret_borrow<py::object>(base);
+  }
+  return py::none();
+}
+
+// The uses of one copy, by the steps that may be given it or its rows.
+class CopyUses {
+ public:
+  CopyUses(LoweredLoop& loop, VariableIndex variable, py::handle real)
+      : survey_(loop),
+        body_(loop.program.functions[loop.program.body]),
+        definitions_(sole_definitions(body_)),
+        real_(real),
+        array_(is_sequence(real) ? real[py::int_(0)] : py::reinterpret_borrow<py::object>(real)),
+        code_(code_of_array(array_)),
+        top_(survey_.inference.variables[variable].objects),
+        own_(is_sequence(real) ? survey_.inference.reach[variable] : top_) {}
+
+  bool are_allowed() {
+    std::vector<const Instruction*> steps;
+    for_each_instruction(body_.body, [&](const Instruction& step) { steps.push_back(&step); });
+    bool allowed = true;
+    size_t next = 0;
+    for (const Function& function : survey_.loop.program.functions) {
+      const bool is_body = &function == &survey_.loop.body();
+      for_each_instruction(function.body, [&](const Instruction& step) {
+        // The survey has its own copy of the code, with other reads of a held source.
+        const Instruction* const original =
+            is_body && next < steps.size() ? steps[next++] : nullptr;
+        const auto found = survey_.inference.behaviours.find(&step);
+        if (found == survey_.inference.behaviours.end()) return;
+        const std::vector<Abstract>& operands = found->second.arguments;
+        for (size_t i = 0; i < operands.size(); ++i) {
+          if (!operands[i].objects.intersects(own_)) continue;
+          allowed = allowed && original != nullptr && same_operation(*original, step) &&
+                    original->arguments == step.arguments && !found->second.is_unknown &&
+                    allows(*original, i, operands);
+        }
+      });
+    }
+    return allowed;
+  }
+
+  bool is_changed() const { return survey_.inference.mutated.intersects(own_); }
+
+  // An array takes only numbers of its own kind and range.
+  void check_stores() {
+    const bool only_grows = std::ranges::all_of(stores_, [&](const auto& store) {
+      return among(how_of(*store.first).first, {"+", "max"});
+    });
+    std::map<const Instruction*, std::pair<Register, bool>>
+        checked;  // And whether it is an addend.
+    for (const auto& [store, kinds] : stores_) {
+      const auto [how, operand] = how_of(*store);
+      if (code_ == "d") continue;
+      const bool by_operand = !how.empty() && (how != "+" || only_grows);
+      checked[by_operand ? definitions_[store->arguments.back()] : store] = {
+          by_operand ? operand : store->arguments.back(), by_operand && how == "+"};
+    }
+    rewrite(body_, body_.body, [&](Instruction& step, Builder& out) {
+      if (const auto store = stores_.find(&step);
+          store != stores_.end() && (store->second & ~(code_ == "d" ? kFloat : kInts)) != 0) {
+        step.arguments.back() =
+            out.call(code_ == "d" ? "builtins.float" : "builtins.int", {step.arguments.back()});
+      }
+      if (const auto check = checked.find(&step); check != checked.end())
+        require_range(check->second.first, check->second.second, out);
+      out.keep(std::move(step));
+      return true;
+    });
+  }
+
+ private:
+  bool allows(const Instruction& step, size_t position, const std::vector<Abstract>& operands) {
+    const Name& name = step.name;
+    const bool is_array = !code_.empty();
+    const bool may_change =
+        is_array ? !is_sequence(real_) || !operands[position].objects.intersects(top_)
+                 : PyDict_Check(real_.ptr());
+    const auto stores = [&] {
+      const Abstract& value = operands.back();
+      stores_[&step] = value.kinds;
+      return (operands[0].objects - own_).empty() && value.only(code_ == "d" ? kNumbers : kWhole);
+    };
+    switch (step.op) {
+      case Op::kMove:
+      case Op::kIf:
+      case Op::kForEach:
+        return true;
+      case Op::kUnary:
+        return name.has(kTestsTruth);
+      case Op::kCompare:
+        return !is_array && position == 1 && name.has(kSearches);
+      case Op::kGetItem:
+        return position == 0 && (!is_array || operands[1].only(kWhole | kNone));
+      case Op::kDeleteItem:
+        return position == 0 && may_change && !is_array;
+      case Op::kSetItem:
+        return position == 0 && may_change &&
+               (!is_array || (operands[1].only(kWhole | kNone) && stores()));
+      case Op::kCallMethod:
+        if (position != 0) return false;
+        if (is_array)
+          return may_change && name == Operation::kAppend && operands.size() == 2 && stores();
+        return among(name,
+                     {Operation::kGet, Operation::kItems, Operation::kKeys, Operation::kValues}) ||
+               (may_change && name.has(kChanges));
+      case Op::kCallLibrary:
+        return among(name, {Operation::kLen, Operation::kBool, Operation::kEnumerate,
+                            Operation::kZip, Operation::kAll, Operation::kAny}) ||
+               (position == 0 && operands.size() == 1 &&
+                !operands[0].objects.intersects(is_sequence(real_) ? top_ : IndexSet()) &&
+                among(name, {Operation::kSum, Operation::kMin, Operation::kMax}));
+      default:
+        return false;
+    }
+  }
+
+  // For a store that combines an item of the array with an operand: how, and that operand.
+  std::pair<std::string, Register> how_of(const Instruction& store) const {
+    const Instruction* const value = definitions_[store.arguments.back()];
+    if (value == nullptr || value->arguments.size() != 2 || !value->keywords.empty()) return {};
+    const Instruction* const item = definitions_[value->arguments[0]];
+    const Abstract operand = survey_.registers_of(survey_.loop.program.body)[value->arguments[1]];
+    const auto is_row = [&](Register reg) {
+      const Abstract row = survey_.registers_of(survey_.loop.program.body)[reg];
+      return row.kinds == 0 && (row.objects - own_).empty();
+    };
+    if (item == nullptr || item->op != Op::kGetItem || !is_row(item->arguments[0]) ||
+        !operand.only(kWhole)) {
+      return {};
+    }
+    if (value->op == Op::kCallLibrary && value->name == Operation::kMax)
+      return {"max", value->arguments[1]};
+    const bool combines = (value->op == Op::kInPlace || value->op == Op::kBinary) &&
+                          (value->name == Operation::kPlus || value->name.has(kBitwise));
+    if (!combines) return {};
+    return {value->name.text(), value->arguments[1]};
+  }
+
+  // Items that only grow are at their greatest when they are copied back.
+  void require_range(Register number, bool is_addend, Builder& out) const {
+    const int bits =
+        PyByteArray_CheckExact(array_.ptr()) ? 8 : 8 * array_.attr("itemsize").cast<int>();
+    const bool is_signed = std::islower(code_[0]) != 0;
+    const auto most = static_cast<int64_t>(UINT64_MAX >> std::max(1, 64 - bits + is_signed));
+    const auto stop_if = [&](const char* relation, int64_t bound) {
+      out.branch(out.compare(number, relation, out.constant(Value::integer(bound))),
+                 [&] { out.stop(); });
+    };
+    stop_if("<", is_signed && !is_addend ? -most - 1 : 0);
+    if (!is_addend) stop_if(">", most);
+  }
+
+  const Survey survey_;
+  Function& body_;
+  const std::vector<const Instruction*> definitions_;
+  const py::handle real_;
+  const py::object array_;  // Or the first of them.
+  const std::string code_;
+  const IndexSet top_;
+  const IndexSet own_;
+  std::map<const Instruction*, Kinds> stores_;
+};
+
+}  // namespace
+
+bool extends_dict_plainly(py::handle type) {
+  if (!is_job_class(type) || is_job_class(py::type::handle_of(type)) ||
+      PyType_FastSubclass(reinterpret_cast<PyTypeObject*>(type.ptr()), Py_TPFLAGS_DICT_SUBCLASS) ==
+          0)
+    return false;
+  const py::object base = library_base(type);
+  const std::string name = library_name(base).value_or("");
+  if (!among(name, {"builtins.dict", "collections.Counter", "collections.OrderedDict",
+                    "collections.defaultdict"}))
+    return false;
+  for (const py::handle each : type.attr("__mro__")) {
+    if (each.is(base)) break;
+    if (py::len(each.attr("__bases__")) != 1) return false;
+    for (const auto [key, member] : py::dict(each.attr("__dict__"))) {
+      const auto word = key.cast<std::string>();
+      const bool is_harmless =
+          among(word, {"__init__", "__repr__", "__str__", "__doc__", "__module__", "__dict__"}) ||
+          (word == "__missing__" && name == "builtins.dict");
+      if (!is_harmless && (find_member(base, word) || (is_special(word) && is_behaviour(member))))
+        return false;
+    }
+  }
+  return true;
+}
+
+py::object plain_copy_of(py::handle object) {
+  if (current_run().banned.contains(kCopiedContainers)) return {};
+  if (!code_of_array(object).empty()) return py::list(py::iter(object));
+  if (is_sequence(object)) {
+    py::list rows;
+    std::string code;
+    for (const py::handle row : object) {
+      if (rows.empty()) code = code_of_array(row);
+      // Its holders are the sequence and the iterator.
+      if (code.empty() || code != code_of_array(row) || row.ref_count() > 2) return {};
+      rows.append(py::list(py::iter(row)));
+    }
+    return rows.empty() ? py::object() : std::move(rows);
+  }
+  if (Py_IS_TYPE(object.ptr(), &PyDictProxy_Type)) {
+    PyObject* viewed = nullptr;
+    const visitproc note = [](PyObject* part, void* found) {
+      return *static_cast<PyObject**>(found) = part, 0;
+    };
+    PyDictProxy_Type.tp_traverse(object.ptr(), note, static_cast<void*>(&viewed));
+    return PyDict_CheckExact(viewed) ? py::reinterpret_borrow<py::object>(viewed) : py::object();
+  }
+  if (!extends_dict_plainly(py::type::handle_of(object))) return {};
+  const py::object base = library_base(py::type::handle_of(object));
+  for (const py::handle name : py::getattr(object, "__dict__", py::tuple())) {
+    if (py::hasattr(base, name)) return {};
+  }
+  py::object copy =
+      py::hasattr(base, "default_factory") ? base(object.attr("default_factory")) : base();
+  for (const py::handle entry : object.attr("items")()) {
+    copy[entry[py::int_(0)]] = entry[py::int_(1)];
+  }
+  return copy;
+}
+
+void CopiedContainer::copy_back() const {
+  if (!is_changed) return;
+  const auto refill = [](py::handle array, py::handle items) {
+    const py::handle type = py::type::handle_of(array);
+    const py::object same =
+        PyByteArray_CheckExact(array.ptr()) ? type(items) : type(array.attr("typecode"), items);
+    array[py::slice(std::nullopt, std::nullopt, std::nullopt)] = same;
+  };
+  try {
+    if (PyDict_Check(real.ptr())) {
+      real.attr("clear")();
+      for (const py::handle entry : copy.attr("items")()) {
+        real[entry[py::int_(0)]] = entry[py::int_(1)];
+      }
+    } else if (is_sequence(real)) {
+      for (size_t row = 0; row < py::len(real); ++row) {
+        refill(real[py::int_(row)], copy[py::int_(row)]);
+      }
+    } else {
+      refill(real, copy);
+    }
+  } catch (const py::error_already_set& error) {
+    if (job_interrupted() || error.matches(PyExc_MemoryError)) throw;
+    give_up_model(kCopiedContainers);
+  }
+}
+
+// None if the loop must use the object itself.
+std::optional<Operand> Lowerer::read_copy(const py::object& object, const std::string& name) {
+  // A watch on the copy would miss what the driver does between picked records.
+  if ((rest_ == nullptr && !assumptions_.keeps_lazy) ||
+      assumptions_.uncopied.contains(object.ptr()))
+    return std::nullopt;
+  auto found =
+      std::ranges::find_if(result_.copies, [&](auto& each) { return each.real.is(object); });
+  if (found == result_.copies.end()) {
+    py::object copy = plain_copy_of(object);
+    if (!copy) return std::nullopt;
+    found = result_.copies.insert(found, {object, std::move(copy)});
+  }
+  const VariableIndex index = variable(first_name_of(Place::fixed(found->copy)), name, nullptr);
+  return Operand::in(out_->value({.op = Op::kLoad, .index = index}));
+}
+
+void Lowerer::check_copies() {
+  for (CopiedContainer& container : result_.copies) {
+    const auto place = std::ranges::find_if(
+        result_.places, [&](const Place& each) { return each.get().is(container.copy); });
+    const auto index = static_cast<VariableIndex>(place - result_.places.begin());
+    CopyUses uses(result_.lowered, index, container.real);
+    // A handler could tell an array's errors from a list's.
+    const bool is_dict = PyDict_Check(container.copy.ptr());
+    if ((is_dict || !assumptions_.catches) && uses.are_allowed()) {
+      container.is_changed = uses.is_changed();
+      uses.check_stores();
+    } else {
+      assumptions_.uncopied.insert(container.real.ptr());
+      outdated_ = true;
+    }
+  }
+}
+
+}  // namespace chunkwise
