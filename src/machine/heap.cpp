@@ -126,7 +126,7 @@ void Heap::drop_rows(Table& table) {
   table.has_buffer = false;
 }
 
-Table& Heap::blank_table(Tag tag, int64_t number, size_t rows) {
+[[gnu::always_inline]] inline Table& Heap::blank_table(Tag tag, int64_t number, size_t rows) {
   const size_t bytes = sizeof(Table) + rows * 2 * sizeof(Cell);
   charge(bytes);
   Table& table = *new (blocks_.take(bytes)) Table;

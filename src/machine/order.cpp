@@ -102,16 +102,22 @@ std::partial_ordering compare_numbers(Cell left, Cell right) noexcept {
   return widen(left) <=> widen(right);
 }
 
-Cell compared_form_of_member(const Machine& machine, Cell cell) {
-  const std::vector<Value>& bases = machine.class_of(cell).bases;
+MemberEquality equality_of_members(const Class& type) {
   const auto all_among = [&](std::initializer_list<std::string_view> names) {
     return std::ranges::all_of(
-        bases, [&](const Value& base) { return std::ranges::count(names, base.text()) > 0; });
+        type.bases, [&](const Value& base) { return std::ranges::count(names, base.text()) > 0; });
   };
-  if (all_among({"enum.Enum", "enum.Flag"})) return cell;
-  if (!all_among({"enum.Enum", "enum.IntEnum", "enum.IntFlag", "enum.StrEnum", "builtins.int",
-                  "builtins.str"}))
-    give_up();
+  if (all_among({"enum.Enum", "enum.Flag"})) return MemberEquality::kIdentity;
+  return all_among({"enum.Enum", "enum.IntEnum", "enum.IntFlag", "enum.StrEnum", "builtins.int",
+                    "builtins.str"})
+             ? MemberEquality::kValue
+             : MemberEquality::kUnknown;
+}
+
+Cell compared_form_of_member(const Machine& machine, Cell cell) {
+  const MemberEquality equality = equality_of_members(machine.class_of(cell));
+  if (equality == MemberEquality::kIdentity) return cell;
+  if (equality == MemberEquality::kUnknown) give_up();
   Cell value;
   for_each_entry(table_of(cell), [&](Cell name, Cell attribute) {
     if (atom_of(name).text == "value") value = attribute;
@@ -121,13 +127,14 @@ Cell compared_form_of_member(const Machine& machine, Cell cell) {
 
 absl::InlinedVector<Cell, 8> compared_fields(const Machine& machine, Cell object) {
   const std::span<const Cell> names = machine.field_names(object);
-  absl::InlinedVector<Cell, 8> fields;
-  for_each_entry(table_of(object), [&](Cell name, Cell value) {
-    if (fields.size() < names.size() && name.word == names[fields.size()].word) {
-      fields.push_back(value);
-    }
-  });
-  if (fields.size() != names.size()) give_up();
+  const Table& table = table_of(object);
+  absl::InlinedVector<Cell, 8> fields(names.size());
+  size_t found = 0;
+  for (size_t place = table.first; place < table.used && found < names.size(); ++place) {
+    const Cell* const row = table.row(place);
+    if (row->bound() && row->word == names[found].word) copy_cell(row[1], fields[found++]);
+  }
+  if (found != names.size()) give_up();
   return fields;
 }
 

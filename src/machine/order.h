@@ -42,6 +42,10 @@ bool holds(const Machine& machine, Cell left, Relation relation, Cell right);
 
 std::partial_ordering compare_numbers(Cell left, Cell right) noexcept;
 
+// What an enum's members are compared and hashed by.
+enum class MemberEquality : uint8_t { kIdentity, kValue, kUnknown };
+MemberEquality equality_of_members(const Class& type);
+
 // The value of a member of an IntEnum or the like; any other cell as it is.
 Cell compared_form_of_member(const Machine& machine, Cell member);
 inline Cell compared_form(const Machine& machine, Cell cell) {

@@ -112,8 +112,17 @@ bool equals_other(const Machine& machine, Cell key, Cell own);
   return true;
 }
 
+// Of two objects. Most keys that are equal have the very same words.
+bool are_copies(const Table& one, const Table& other) {
+  return one.number == other.number &&
+         std::equal(one.rows, one.row(one.used), other.rows, other.row(other.used));
+}
+
 [[gnu::noinline]] bool equals_other(const Machine& machine, Cell key, Cell own) {
   if (is(key, kTuples)) return is_same_key(machine, SpreadKey{sequence_of(key).cells()}, own);
+  if (key.tag == Tag::kObject && own.tag == Tag::kObject &&
+      are_copies(table_of(key), table_of(own)))
+    return true;
   // Comparing may give up, so it waits until the whole hashes agree.
   return own.bound() && hash(machine, key) == hash(machine, own) && equal(machine, key, own);
 }

@@ -179,6 +179,45 @@ TEST(NativeState, SumsAndExtremesOfContainers) {
         400);
 }
 
+TEST(NativeState, EnumsAndDataclassesAreComparedInline) {
+  const uint64_t before = probe_counts()["codegen.library_call"];
+  check(R"(
+    from enum import IntEnum
+    class Mood(Enum):
+        CALM = 1
+        BUSY = 2
+    class Level(IntEnum):
+        LOW = 1
+        HIGH = 3
+    class Word(str, Enum):
+        WEB = "web"
+        A = "a"
+    @dataclass(frozen=True, order=True)
+    class Pair:
+        k: int
+        s: str
+        note: float = field(default=0.0, compare=False)
+    seen, counts, levels, pairs, last = [], {}, {}, set(), Pair(0, "")
+    for t in txns:
+        mood = Mood.CALM if t.k % 2 else Mood.BUSY
+        level = Level.LOW if t.k % 3 else Level.HIGH
+        word = Word.WEB if t.m else Word.A
+        seen.append((mood == Mood.CALM, mood != 1, mood in (Mood.BUSY, None), mood == level))
+        seen.append((level == t.m, level < t.k, t.x >= level, max(level, Level.LOW), level == mood))
+        seen.append((level * 2, t.k - level, t.x / level, level % Level.HIGH, word == t.s, word < t.s))
+        counts[mood] = counts.get(mood, 0) + 1
+        levels[level if t.m else t.k % 4] = t.k
+        counts[mood, t.s] = counts.get((mood, t.s), 0) + counts[mood]
+        pair = Pair(t.k % 2 or 0.0, t.s, t.x)
+        seen.append((pair == last, pair <= last, pair in pairs, pair == (pair.k, t.s)))
+        pairs.add(pair)
+        last = pair
+        seen.append([p.note for p in sorted([Pair(i % 3, t.s[:i], i) for i in range(t.k)], reverse=True)])
+    return seen, counts, levels)",
+        300);
+  EXPECT_EQ(probe_counts()["codegen.library_call"], before);
+}
+
 TEST(NativeState, AListThatOneFieldSettlesIsNewForEachRecord) {
   check(R"(
     seen = []

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "codegen/emit/compared_forms.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/times.h"
 #include "machine/builtins.h"
@@ -110,6 +111,15 @@ Ref narrowed_binary(Flow& f, const Name& name, Ref left, Ref right) {
     Refs arguments = {left};
     arguments.insert(arguments.end(), right->items.begin(), right->items.end());
     return apply(f, operation(Op::kCallLibrary, kSpreadFormat), arguments, {Tag::kStr});
+  }
+  // The other operators of an IntFlag give members.
+  const bool gives_number =
+      name.has(kDivides) || among(name, {Operation::kPlus, Operation::kMinus, Operation::kTimes});
+  if (gives_number && (left->tags() | right->tags()).within(kNumbers | Tag::kObject)) {
+    if (const Ref value = emit_member_value(f, left))
+      return emit_binary(f, name, f.expect(value, Tag::kInt), right);
+    if (const Ref value = emit_member_value(f, right))
+      return emit_binary(f, name, left, f.expect(value, Tag::kInt));
   }
   if (const Ref result = emit_time_binary(f, name, left, right)) return result;
   if (const Ref result = emit_decimal_binary(f, name, left, right)) return result;

@@ -1,5 +1,6 @@
 // Truth, equality, order, identity and membership.
 #include "codegen/emit/built.h"
+#include "codegen/emit/compared_forms.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/numpy_numbers.h"
@@ -126,6 +127,24 @@ Wire relate_to_stored(Flow& f, const Relation& relation, Ref left, Ref right) {
       ->payload;
 }
 
+// Null unless one is a member of an enum, or both are of one dataclass.
+Wire relate_instances(Flow& f, const Relation& relation, Ref left, Ref right) {
+  if (!(left->tags() | right->tags()).within(kImmediates | Tag::kStr | Tag::kObject))
+    return nullptr;
+  if (&relation == &kEqual && (expect_unique_member(f, left) || expect_unique_member(f, right)))
+    return same_words(f, left, right);
+  if (const Ref value = emit_member_value(f, left))
+    return relate(f, relation, f.expect(value, Tag::kInt | Tag::kStr), right);
+  if (const Ref value = emit_member_value(f, right))
+    return relate(f, relation, left, f.expect(value, Tag::kInt | Tag::kStr));
+  const std::optional<int64_t> type = dataclass_of(f, left);
+  if (!type || type != dataclass_of(f, right) ||
+      (&relation != &kEqual && !f.program.classes[*type].order))
+    return nullptr;
+  const Ref fields = emit_compared_fields(f, left);
+  return relate_items(f, relation, fields->items, emit_compared_fields(f, right)->items, 0);
+}
+
 Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (left->is(kNumbers) && right->is(kNumbers)) return relate_numbers(f, relation, left, right);
   if (left->is_spread(kTuples) && right->is_spread(kTuples) &&
@@ -141,6 +160,7 @@ Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (left->is(kTimes) && left->tags() == right->tags() && left->tags().count() == 1) {
     return f.CreateICmp(relation.on_words, left->payload, right->payload);
   }
+  if (const Wire holds = relate_instances(f, relation, left, right)) return holds;
   const auto otherwise = [&] { return f.boolean(by_machine(f, relation.name, left, right)); };
   if (left->is(Tag::kStr) && right->is(Tag::kStr))
     return relate_texts(f, relation, left, right, otherwise);
@@ -195,7 +215,8 @@ Ref identical(Flow& f, Ref left, Ref right) {
 }
 
 Ref contains(Flow& f, Ref container, Ref item) {
-  if (container->is_spread(kTuples) && item->is(kImmediates | Tag::kStr | Tag::kTuple)) {
+  if (container->is_spread(kTuples) &&
+      (item->is(kImmediates | Tag::kStr | Tag::kTuple) || expect_unique_member(f, item))) {
     Wire found = f.getFalse();
     for (const Ref other : container->items)
       found = f.either(found, same_item(f, item, other));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "codegen/emit/compared_forms.h"
 #include "machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -27,13 +28,14 @@ bool stays_spread(Ref key) {
   return key->is_spread(kTuples) && !key->items.empty() && key->whole == nullptr;
 }
 
-bool is_plain(Ref key) {
-  return key->is(kPlainKeys);
+// Whether its word is its hash's, and any key with that tag and word equals it.
+bool is_plain(Flow& f, Ref key) {
+  return key->is(kPlainKeys) || expect_unique_member(f, key);
 }
 
 // As in machine/table.cpp.
 Wire word_of(Flow& f, Ref key) {
-  if (is_plain(key)) {
+  if (!key->spread) {
     const Wire none = f.has_tag(key, Tag::kNone);
     return none == f.getFalse() ? f.as_word(key) : f.CreateSelect(none, f.word(-1), f.as_word(key));
   }
@@ -45,7 +47,7 @@ Wire word_of(Flow& f, Ref key) {
 
 // Emits `found` for a row that plainly has the key.
 void when_key_is(Flow& f, Ref table, Wire row, Ref key, llvm::function_ref<void()> found) {
-  if (is_plain(key))
+  if (!key->spread)
     return f.when(unless_sealed(f, table, row, holds(f, row, key)), found, Odds::kLikely);
   const Wire tuple = f.load_word(row, offsetof(Cell, word));
   const auto compare_items = [&] {
@@ -68,8 +70,9 @@ void when_key_is(Flow& f, Ref table, Wire row, Ref key, llvm::function_ref<void(
 Wire at_first_slots(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<Wire()> search) {
   constexpr size_t kMostBlocks = 400;
   constexpr size_t kMostItems = 5;
-  const bool suits = is_plain(key) || (stays_spread(key) && key->items.size() <= kMostItems &&
-                                       std::ranges::all_of(key->items, is_plain));
+  const bool suits = is_plain(f, key) ||
+                     (stays_spread(key) && key->items.size() <= kMostItems &&
+                      std::ranges::all_of(key->items, [&](Ref item) { return is_plain(f, item); }));
   if (!suits || !(table->is(kSets) || table->is(kDicts)) || f.function().size() > kMostBlocks) {
     return search();
   }
@@ -165,7 +168,9 @@ Wire emit_lookup(Flow& f, Ref table, Ref key) {
     });
   }
   key = f.boxed(key);
-  return f.call_checked("lookup_any", {f.frame(), table->payload, key->tag, f.as_word(key)});
+  return at_first_slots(f, table, key, false, [&] {
+    return f.call_checked("lookup_any", {f.frame(), table->payload, key->tag, f.as_word(key)});
+  });
 }
 
 Wire emit_place(Flow& f, Ref table, Ref key) {

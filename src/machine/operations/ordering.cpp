@@ -54,6 +54,20 @@ std::span<const Cell> keys_for(const Call& call, std::span<const Cell> items) {
   return sequence_of(keys).cells();
 }
 
+// Instances of one ordered dataclass sort as the tuples of their fields do.
+std::span<const Cell> with_fields_as_tuples(Machine& machine, std::span<const Cell> keys) {
+  const auto is_like_first = [&](Cell key) {
+    return key.tag == Tag::kObject && object_of(key).number == object_of(keys[0]).number;
+  };
+  if (keys.empty() || !std::ranges::all_of(keys, is_like_first) ||
+      machine.class_of(keys[0]).kind != ClassKind::kDataclass || !machine.class_of(keys[0]).order)
+    return keys;
+  const std::span<Cell> tuples = sequence_of(machine.heap().sequence(Tag::kTuple, keys)).cells();
+  for (Cell& key : tuples)
+    key = machine.heap().sequence(Tag::kTuple, compared_fields(machine, key));
+  return tuples;
+}
+
 constexpr size_t kMostToInsert = 6;
 
 void sort_by_inserting(const Machine& machine, std::span<const Cell> given_keys,
@@ -77,7 +91,7 @@ void sort_by_inserting(const Machine& machine, std::span<const Cell> given_keys,
 }
 
 void sort_in_place(const Call& call, std::span<Cell> items, bool descending) {
-  const std::span<const Cell> keys = keys_for(call, items);
+  const std::span<const Cell> keys = with_fields_as_tuples(call.machine, keys_for(call, items));
   if (items.size() <= kMostToInsert)
     return sort_by_inserting(call.machine, keys, items, descending);
   SortWords words(keys, descending);
