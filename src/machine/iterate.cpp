@@ -160,7 +160,9 @@ Cell next_item(Machine& machine, Cell iterator) {
   const bool guarded = is(source, kTables | Tag::kDeque) && walk != Walk::kDone;
   if (guarded && object_of(source).version != state.items[2].word) give_up();
   const Cell item = advance(machine, walk, state.items);
-  if (!item.bound()) state.number = static_cast<int64_t>(Walk::kDone);
+  // These two ask their sources again each time, which takes an item from a zip's longer side.
+  const bool stays_ended = walk != Walk::kZip && walk != Walk::kEnumerate;
+  if (!item.bound() && stays_ended) state.number = static_cast<int64_t>(Walk::kDone);
   return item;
 }
 

@@ -107,6 +107,23 @@ TEST(NativeState, IteratorsThatOnlyALoopGetsAreNotMade) {
   }
 }
 
+TEST(NativeState, AZipThatHasEndedAsksItsFirstSideAgain) {
+  for (const std::string made :
+       {"zip(it, t.s)", "enumerate(zip(it, t.s))", "itertools.islice(zip(it, t.s), 9)",
+        "itertools.pairwise(zip(it, t.s))"}) {
+    check(R"(
+    import itertools
+    seen = []
+    for t in txns:
+        it = iter(range(t.k))
+        both = )" +
+              made + R"(
+        seen.append((list(both), list(both), next(it, None)))
+    return seen)",
+          50);
+  }
+}
+
 TEST(NativeState, AnIteratorNotesItsSourceWhenItIsMade) {
   const TestTable table = make_table(40);
   for (const std::string source : {"[1, 2, t.k]", "deque([1, 2, t.k])"}) {
