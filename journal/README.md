@@ -149,6 +149,8 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 - [Splitting a hot key whose state grows](hot-keys.md)
 - [Steps that grew with a hot key](steps-of-a-hot-key.md)
+- [New code starts hurried](hurried-code.md)
+- [Resets, system calls and writes, measured again](fixed-costs-measured-again.md)
 - [Fresh writes made lanes long again](idle-pieces.md)
 - [A busy key's sum was one piece's work](heavy-hitters.md)
 

@@ -27,8 +27,17 @@ Three nodes and 24 million records on a busy machine; one or two runs of the old
 | the same: jobs answered each second, with eight clients | none within 6 s | 4.2-7.2 |
 | the same: MB read for each job | 2,000-2,600 | 38-106 |
 
+## One copy
+
+Scans moved between a range's copies, and I expected to need a signal that memory is short. But they moved for no gain: the dealer began with the asking node, and broke ties by the smallest backlog.
+Where every holder gets a share anyway, it now takes them in a fixed order, and loads only move the boundaries. Bytes a record from the disk for nine runs of one job after a restart, on three nodes and a busy machine, once each:
+
+| | first | second | the other seven | in all |
+|---|--:|--:|--:|--:|
+| before | 15.9 | 12.5 | 15.2 | 43.6 |
+| after | 18.6 | 4.2 | 6.1 | 28.9 |
+
 ## What is left
 
-- Scans move between a range's three copies, so the second and third job after a restart still read 8 bytes a record, and the hot columns
-  take three times the memory. Preferring one copy while memory is short would help most.
+- Short jobs on a busy cell still go to whichever holders are free, and a cold holder looks slow, so its keys are asked of another.
 - Pages that were read this way are small, where a file that has just been written is mapped in 2 MiB pages. What that costs was not measured.

@@ -1,6 +1,6 @@
 // Part of the seam (round.h). The store marks a program as *brief* for a round that reads so few
 // records that compiling it well would take longer than running it badly. The mark is part of the
-// bytes, so the two forms have their own machine code, names and speeds in every cache.
+// bytes, so the two forms have their own machine code and names in every cache.
 #pragma once
 
 #include <string_view>
@@ -9,7 +9,8 @@
 
 namespace chunkwise {
 
-inline constexpr uint64_t kFewRecords = 20'000;
+// Hurried code takes a nanosecond or two more for each (journal/hurried-code.md).
+inline constexpr uint64_t kFewRecords = 12'000'000;
 
 // No program's own encoding begins so.
 inline constexpr std::string_view kBriefMark = "\xff\xff\xff\xff\xff\xff\xff\xff brief ";

@@ -15,6 +15,7 @@ constexpr double kSeekCost = 200;
 // A piece may miss its fair share by this fraction, which saves refining down to single blocks.
 constexpr double kTolerance = 0.04;
 constexpr double kLevelledShares = 0.5;
+constexpr double kNoLimit = std::numeric_limits<double>::infinity();
 
 // A guess at reading part of a chunk that the catalog knows nothing finer about.
 double partial_cost(const Entry& entry, Intervals needed) {
@@ -138,11 +139,13 @@ class Dealer {
         keep_whole_(policy.keep_whole),
         demands_(number_holders(chooser)) {
     const double fair_share = chooser.total / std::max<double>(1, holders_.size());
+    is_for_all_ = nearest_ && fair_share > policy.least_share;
+    if (is_for_all_) nearest_.reset();
     slack_ = std::max(policy.least_share, kTolerance * fair_share);
     std::vector<Quotas::Load> loads;
     std::optional<size_t> nearest;
     for (const Holder holder : holders_) {
-      if (holder == nearest_) nearest = loads.size();
+      if (holder == policy.nearest) nearest = loads.size();
       loads.push_back(policy.load_of ? policy.load_of(holder) : Quotas::Load());
     }
     if (!give_to_few(demands_, loads, nearest, policy.most_for_few, policy.entry_cost)) {
@@ -195,14 +198,16 @@ class Dealer {
     return demands;
   }
 
-  // Among holders with room for `cost`, the one that adds least overhead; else the emptiest.
+  // Among holders with room for `cost`, the one that adds least overhead; else the emptiest. Where
+  // all get a share, neither the asker nor small loads change the order, so each key is mostly read
+  // from one copy, which alone is then cached.
   size_t pick(size_t group, double cost) const {
     return std::ranges::max(demands_[group].holders, {}, [&](size_t holder) {
       const double room = quotas_->room(group, holder);
       const bool fits = room >= cost;
       const bool current = !cover.empty() && cover.back().holder == holders_[holder];
       return std::tuple(fits && current, fits && holders_[holder] == nearest_,
-                        fits && used_[holder], room);
+                        fits && used_[holder], fits && is_for_all_ ? kNoLimit : room);
     });
   }
 
@@ -216,6 +221,7 @@ class Dealer {
   const Catalog& catalog_;
   std::optional<Holder> nearest_;
   bool keep_whole_;
+  bool is_for_all_ = false;
   Holders holders_;  // Numbered from zero for the quotas.
   std::vector<Quotas::Demand> demands_;
   double slack_ = 0;
@@ -266,8 +272,6 @@ class Cutter {
   double position_ = 0;
   std::optional<size_t> current_;
 };
-
-constexpr double kNoLimit = std::numeric_limits<double>::infinity();
 
 }  // namespace
 

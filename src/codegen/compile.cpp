@@ -28,7 +28,8 @@ bool has_inner_loops(const Program& program) {
   return found;
 }
 
-// `use` is given the program's optimised module and its manifest. Returns what is left to Python.
+// `use` is given the program's optimised module, its manifest and whether it is hurried. Returns
+// what is left to Python.
 template <class Use>
 std::string with_module(std::string_view bytes, const std::string& cpu_level, Use use) {
   const Program program = load_program(bytes);
@@ -41,8 +42,7 @@ std::string with_module(std::string_view bytes, const std::string& cpu_level, Us
   codegen::Manifest manifest;
   std::string left_to_python;
   const bool hurries = is_brief(bytes) && !has_inner_loops(program);
-  const auto module = codegen::emit_kernels(context, program, /*with_vector_loops=*/!hurries,
-                                            manifest, left_to_python);
+  const auto module = codegen::emit_kernels(context, program, manifest, left_to_python);
   if (module->getInstructionCount() > kMaxInstructions)
     throw codegen::Unsupported("the loop is too long");
   // LLVM may crash on invalid IR, and this runs inside a node.
@@ -52,7 +52,7 @@ std::string with_module(std::string_view bytes, const std::string& cpu_level, Us
     throw codegen::Unsupported("the compiler made a mistake: " + complaint.substr(0, 300));
   }
   backend.optimise(*module, hurries);
-  use(backend, *module, manifest);
+  use(backend, *module, manifest, hurries);
   return left_to_python;
 }
 
@@ -67,12 +67,14 @@ std::string host_cpu_level() {
 CompiledProgram compile(std::string_view program, const std::string& cpu_level) {
   CompiledProgram compiled;
   try {
-    compiled.reason = with_module(
-        program, cpu_level,
-        [&](codegen::Backend& backend, llvm::Module& module, codegen::Manifest& manifest) {
-          manifest.machine_code = backend.emit(module, llvm::CodeGenFileType::ObjectFile);
-          compiled.object = encode(manifest);
-        });
+    compiled.reason = with_module(program, cpu_level,
+                                  [&](codegen::Backend& backend, llvm::Module& module,
+                                      codegen::Manifest& manifest, bool hurries) {
+                                    compiled.is_hurried = hurries;
+                                    manifest.machine_code =
+                                        backend.emit(module, llvm::CodeGenFileType::ObjectFile);
+                                    compiled.object = encode(manifest);
+                                  });
   } catch (const codegen::Unsupported& unsupported) {
     compiled.reason = unsupported.what();
   }
@@ -83,7 +85,7 @@ std::string native_listing(std::string_view program, const std::string& cpu_leve
   std::string listing;
   try {
     with_module(program, cpu_level,
-                [&](codegen::Backend& backend, llvm::Module& module, codegen::Manifest&) {
+                [&](codegen::Backend& backend, llvm::Module& module, codegen::Manifest&, bool) {
                   llvm::raw_string_ostream(listing) << module;
                   listing += backend.emit(module, llvm::CodeGenFileType::AssemblyFile);
                 });

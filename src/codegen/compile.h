@@ -12,10 +12,11 @@ namespace chunkwise {
 std::string host_cpu_level();
 
 struct CompiledProgram {
-  Bytes object;        // Empty if the program does not compile.
-  std::string reason;  // Then why not, with the analyst's line.
+  Bytes object;             // Empty if the program does not compile.
+  std::string reason;       // Then why not, with the analyst's line.
+  bool is_hurried = false;  // For being brief (base/brief_programs.h).
 
-  CW_FIELDS(object, reason)
+  CW_FIELDS(object, reason, is_hurried)
 };
 
 // Throws kCorrupt if `program` is not a valid piece program.

@@ -38,10 +38,11 @@ struct JobMemory {
 
 struct MachineCode {
   std::string cpu_level;
-  Bytes object;        // Empty if the program does not compile.
-  std::string reason;  // Then why not.
+  Bytes object;             // Empty if the program does not compile.
+  std::string reason;       // Then why not.
+  bool is_hurried = false;  // The program without its brief mark gives faster code.
 
-  CW_FIELDS(cpu_level, object, reason)
+  CW_FIELDS(cpu_level, object, reason, is_hurried)
 };
 
 // One table at one snapshot, as a node offers it to a driver.

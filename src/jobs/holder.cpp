@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "base/brief_programs.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
@@ -343,6 +344,18 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
   co_return std::make_shared<const RoundCode>(std::move(code));
 }
 
+void HolderRole::take_better_code(Work& work) {
+  if (!work.round.machine_code.is_hurried || !is_brief(work.code->code.program)) return;
+  const Bytes* const object = context_.programs.better_object(work.round, work.cost_left);
+  if (object == nullptr) return;
+  CW_PROBE("jobs.better_code_taken");
+  auto code = std::make_shared<RoundCode>(*work.code);
+  code->id = ++rounds_;
+  code->code.program = without_brief_mark(work.round.code.program);
+  code->object = *object;
+  work.code = std::move(code);
+}
+
 PieceCount HolderRole::piece_count(const Work& work) const {
   const Round& round = work.round;
   return {.may_cut = !round.keep_cuts && context_.settings.cut_ranges,
@@ -544,6 +557,7 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
                                      work.round.broadcast ? work.round.broadcast->bytes : 0});
   const Time began = context_.env.now();
   std::move(count_wait).Invoke();
+  take_better_code(work);
   KeyInterval keys = planned.piece.interval;
   std::optional<KeptResults::Inputs> inputs = kept_.inputs_of(work.round, planned);
   const RunId first_run = context_.scratch.name_piece();

@@ -26,6 +26,7 @@ class HolderRole {
   Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled,
                     CellLoad::Booking& booking, Answer& answer);
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
+  void take_better_code(Work& work);
   PieceCount piece_count(const Work& work) const;
   Error cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned, Error error);
   JobMemory memory_of(const Work& work) const;

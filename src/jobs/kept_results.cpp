@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/brief_programs.h"
 #include "base/codec.h"
 #include "catalog/intervals.h"
 
@@ -16,7 +17,9 @@ constexpr std::string_view kReusedChunk = "reused";
 // A worker's word is good only for its own user. A pass's later rounds are kept apart from its
 // first.
 Bytes name_of(const Round& round) {
-  return encode(round.user) + encode(round.table) + encode(round.code) + encode(round.bounds) +
+  PieceCode code = round.code;
+  code.program = without_brief_mark(round.code.program);
+  return encode(round.user) + encode(round.table) + encode(code) + encode(round.bounds) +
          encode(round.keep_cuts) + encode(round.libraries);
 }
 

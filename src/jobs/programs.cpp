@@ -27,7 +27,8 @@ constexpr double kPythonSecondsPerRecord = 500e-9;
 constexpr double kWeightOfPiece = 0.5;
 // A shorter piece may have been slow only because of its fixed costs, and counts for less.
 constexpr Duration kTellingTime = 10ms;
-constexpr Duration kMostBriefTime = 10ms;  // About what compiling it well would have added.
+// Hurried code wastes about a tenth of its time, and compiling well takes about 25 ms.
+constexpr Duration kMostHurriedTime = 250ms;
 // To build, send, decode and merge a table of groups.
 constexpr double kSecondsPerRepeatedByte = 10e-9;
 // As for a set of short texts. Far larger arguments are more likely arrays, which load at once.
@@ -49,19 +50,29 @@ Task<MachineCode> Programs::machine_code(const Bytes& program) {
     throw Error(ErrorCode::kLimitExceeded, "a loop and its helpers are over {} MiB of code",
                 kLargestProgram >> 20);
   }
-  co_return co_await begin_compiling(program);
+  co_return co_await begin_compiling(is_brief(program) ? for_few_records(program) : program);
 }
 
-Bytes Programs::for_few_records(Bytes program) const {
+const MachineCode* Programs::find_ready(std::string_view program) const {
   const auto entry = compiled_.find(program);
-  const bool is_ready = entry != compiled_.end() && entry->second.ready;
-  return is_ready || !CW_OPTIMISE("brief_programs") ? std::move(program) : as_brief(program);
+  return entry != compiled_.end() && entry->second.ready ? &*entry->second.ready : nullptr;
 }
 
-void Programs::note_round(std::string_view program, Duration piece_time) {
-  if (!is_brief(program) || piece_time < kMostBriefTime) return;
-  CW_PROBE("jobs.brief_program_took_long");
-  std::ignore = begin_compiling(Bytes(without_brief_mark(program)));
+Bytes Programs::for_few_records(std::string_view program) const {
+  program = without_brief_mark(program);
+  return find_ready(program) != nullptr ? Bytes(program) : as_brief(program);
+}
+
+const Bytes* Programs::better_object(const Round& round, double cost_left) {
+  const std::string_view program = without_brief_mark(round.code.program);
+  if (const MachineCode* good = find_ready(program))
+    return good->object.empty() ? nullptr : &good->object;
+  const Pace pace = pace_of(round);
+  // The first pieces are slow for other reasons, so they say little of the rest.
+  const Duration left =
+      std::min(from_seconds(pace.seconds_per_record * cost_left), 2 * pace.hurried_time);
+  if (pace.hurried_time + left > kMostHurriedTime) std::ignore = begin_compiling(Bytes(program));
+  return nullptr;
 }
 
 Future<MachineCode> Programs::begin_compiling(const Bytes& program) {
@@ -162,7 +173,7 @@ void Programs::evict() {
 }
 
 Programs::Pace Programs::pace_of(const Round& round) const {
-  const auto known = paces_.find(checksum(round.code.program));
+  const auto known = paces_.find(checksum(without_brief_mark(round.code.program)));
   if (known != paces_.end()) return known->second;
   return {round.machine_code.object.empty() ? kPythonSecondsPerRecord : kNativeSecondsPerRecord};
 }
@@ -192,6 +203,7 @@ void Programs::observe(const Round& round, double cost, Duration time) {
   const double trust = ratio < 1 ? 1 : std::min(1.0, to_seconds(time) / to_seconds(kTellingTime));
   pace.seconds_per_record *= std::pow(ratio, (pace.has_run ? kWeightOfPiece : 1) * trust);
   pace.has_run = true;
+  if (round.machine_code.is_hurried) pace.hurried_time += time;
   remember(round, pace);
 }
 
@@ -215,7 +227,7 @@ void Programs::observe_size(const Round& round, double cost, uint64_t bytes) {
 
 void Programs::remember(const Round& round, Pace pace) {
   if (paces_.size() >= kMostPrograms) paces_.erase(paces_.begin());
-  paces_[checksum(round.code.program)] = pace;
+  paces_[checksum(without_brief_mark(round.code.program))] = pace;
 }
 
 }  // namespace chunkwise::jobs

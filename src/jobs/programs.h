@@ -18,9 +18,10 @@ class Programs {
   // Compiles off the node's thread, once however many ask. Throws kInternal for a bad program.
   Task<MachineCode> machine_code(const Bytes& program);
   // For a round of few records: its brief form, unless the other is ready.
-  Bytes for_few_records(Bytes program) const;
-  // After a round. A brief program that took long is compiled well, for the next one.
-  void note_round(std::string_view program, Duration piece_time);
+  Bytes for_few_records(std::string_view program) const;
+  // Before a piece of a round with hurried code, of which `cost_left` is still to run here. Good
+  // code is compiled once that would pay, and is given once it is there. No piece waits for it.
+  const Bytes* better_object(const Round& round, double cost_left);
 
   // A program and its machine code are most of an order, so each peer is sent them once, with a
   // name that stands for them from then on. The name is part of its SHA-256, so all nodes
@@ -70,12 +71,13 @@ class Programs {
     std::set<NodeId> told;
     Bytes packed;
   };
-  using Entries = std::map<Bytes, Compiled>;
+  using Entries = std::map<Bytes, Compiled, std::less<>>;
 
   struct Pace {
     double seconds_per_record = 0;
     double repeated_bytes = 0;
     double bytes_per_record = 48;  // Until it has run: a narrow row for each.
+    Duration hurried_time{};       // Of all its pieces with such code.
     bool has_run = false;
     bool has_seen_size = false;
   };
@@ -83,6 +85,7 @@ class Programs {
   // Keeps what another node has compiled, so that a job sent here need not wait for the compiler.
   void adopt(const Round& round, ProgramName name, Bytes packed);
   void give_name(Entries::iterator entry, ProgramName name);
+  const MachineCode* find_ready(std::string_view program) const;
   Pace pace_of(const Round& round) const;
   void remember(const Round& round, Pace pace);
   Future<MachineCode> begin_compiling(const Bytes& program);

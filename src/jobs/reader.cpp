@@ -175,7 +175,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   });
   const Time started = context_.env.now();
   if (reads_few_records(request, context_.view.layout(), table, head_.estimate_records(table.id)))
-    request.code.program = context_.programs.for_few_records(std::move(request.code.program));
+    request.code.program = context_.programs.for_few_records(request.code.program);
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
 
@@ -208,8 +208,6 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   RoundResult result = result_of(std::move(answer));
   space_->note_readers(request.source, result.statistics.nodes);
   result.table_records = head_.estimate_records(table.id);
-  context_.programs.note_round(order.round->code.program,
-                               Duration(result.statistics.costs.nanoseconds));
   result.statistics.compile_seconds = compile_seconds;
   result.statistics.not_native = order.round->machine_code.reason;
   plan_seconds_ += result.statistics.plan_seconds;

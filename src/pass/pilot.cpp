@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/brief_programs.h"
 #include "base/codec.h"
 #include "codegen/native_engine.h"
 #include "cpython/decimal_context.h"
@@ -94,7 +95,10 @@ struct Pilot::Engines {
 Pilot::Pilot(const Rounds& rounds, Knowledge& knowledge)
     : rounds_(rounds), parts_(knowledge.sample.parts(rounds.table(), rounds.program().columns())) {
   if (parts_.empty()) return;
-  const Bytes object = rounds.table().machine_code(encode(rounds.program()));
+  Bytes program = encode(rounds.program());
+  // In the form that its round will need too.
+  if (rounds.table().rough_size() <= kFewRecords) program = as_brief(program);
+  const Bytes object = rounds.table().machine_code(program);
   if (!object.empty()) engines_ = std::make_unique<Engines>(rounds, object);
 }
 

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/brief_programs.h"
-#include "base/optimisation.h"
 #include "cpython/packages.h"
 #include "driver/driver.h"
 #include "driver/guard/callers.h"
@@ -33,8 +32,7 @@ class NodeLink final : public TableLink, public ScratchSpace {
   RoundResult run_round(const RoundRequest& request) override {
     RoundRequest asked = request;
     // The node chooses for stored tables (jobs/scheduling/brief_rounds.h).
-    if (small_tables_.contains(asked.source.table) && asked.source.sides.empty() &&
-        CW_OPTIMISE("brief_programs")) {
+    if (small_tables_.contains(asked.source.table)) {
       asked.code.program = as_brief(asked.code.program);
     }
     auto result = ask<RoundResult>(std::move(asked));

@@ -64,6 +64,7 @@ constexpr long kSetThreadPointer = 0x1002;  // ARCH_SET_FS
 constexpr uint64_t kResetsPerTrim = 16;
 // And one in this many gives up all, so that pages which were only read do not add up either.
 constexpr uint64_t kResetsPerDiscard = 512;
+constexpr size_t kWideGapBytes = 256 << 10;
 
 template <class... Arguments>
 CW_BARE long call_kernel(long number, Arguments... arguments) {
@@ -194,12 +195,19 @@ CW_BARE void restore_region(const Region& region, const SavedRun* run, const Sav
       rest.begin = part.end;
     }
   };
-  // A heap grows at its end, where no page is a file's.
-  const uintptr_t tail = !region.is_anonymous ? region.range.end
-                         : run != last        ? last[-1].range.end
-                                              : region.range.begin;
-  WrittenPages::for_each({region.range.begin, tail}, true, restore_written);
-  WrittenPages::for_each({tail, region.range.end}, false, restore_written);
+  // A heap grows in the wide gaps between its saved runs, where no page is a file's.
+  uintptr_t done = region.range.begin;
+  uintptr_t gap = done;
+  for (const SavedRun* next = run; region.is_anonymous && next <= last; ++next) {
+    const uintptr_t end = next != last ? next->range.begin : region.range.end;
+    if (end - gap >= kWideGapBytes) {
+      WrittenPages::for_each({done, gap}, true, restore_written);
+      WrittenPages::for_each({gap, end}, false, restore_written);
+      done = end;
+    }
+    if (next != last) gap = next->range.end;
+  }
+  WrittenPages::for_each({done, region.range.end}, true, restore_written);
 }
 
 }  // namespace

@@ -198,7 +198,8 @@ class ProcessExecutor final : public Executor {
 
   MachineCode compile(std::string_view program) const override {
     CompiledProgram compiled = chunkwise::compile(program, cpu_level_);
-    return {cpu_level_, std::move(compiled.object), std::move(compiled.reason)};
+    return {cpu_level_, std::move(compiled.object), std::move(compiled.reason),
+            compiled.is_hurried};
   }
 
   Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies,

@@ -161,6 +161,23 @@ TEST(Planner, GivesASmallJobToTheNearestHolderInOnePiece) {
   EXPECT_EQ(cover[0].keys, interval(1005, 9506));
 }
 
+TEST(Planner, ReadsEachKeyFromTheSameCopyWhoeverAsks) {
+  std::vector<Chunk> chunks;
+  for (int i = 0; i < 30; ++i) {
+    add_range(chunks, i, 1e6, {1, 2, 3});
+  }
+  for (Holder asker = 1; asker <= 3; ++asker) {
+    const auto load_of = [&](Holder holder) { return Quotas::Load{holder == asker ? 0 : 1e5}; };
+    Holders holders;
+    for (const CoverPiece& piece :
+         plan_cover(Catalog(chunks), KeySet(interval(0, 30'000)),
+                    {.load_of = load_of, .least_share = 1e4, .nearest = asker})) {
+      if (piece.cost > 1e6) holders.push_back(piece.holder.value());
+    }
+    EXPECT_THAT(holders, ElementsAre(1, 2, 3));
+  }
+}
+
 TEST(Planner, ChoosesAParentOnlyWhileItIsCheaperAndNotTooBig) {
   const auto holders_when = [](double parent_cost, double least_share) {
     const Catalog catalog({{ChunkSize::kRange, interval(0, 20), parent_cost, {1}},

@@ -29,9 +29,10 @@ def job(txns):
 )";
 
 Bytes compiled(const Program& program, const std::string& cpu_level) {
-  const CompiledProgram result = cpu_level == kBrief
-                                     ? compile(as_brief(encode(program)), host_cpu_level())
-                                     : compile(encode(program), cpu_level);
+  const std::string level = cpu_level.substr(0, cpu_level.find(kBrief));
+  const CompiledProgram result =
+      compile(level == cpu_level ? encode(program) : as_brief(encode(program)),
+              level.empty() ? host_cpu_level() : level);
   if (result.object.empty()) throw std::runtime_error(result.reason + "\n" + to_string(program));
   return result.object;
 }

@@ -36,7 +36,7 @@ struct TestLoop {
   void add_sink(Sink sink, SinkOptions options = {}, std::string_view function = "math.ulp");
 };
 
-// In place of a CPU level: this one's, for a program that is marked as brief.
+// After a CPU level, or alone for this one's: the program is marked as brief.
 inline constexpr const char* kBrief = "brief";
 
 class EnginePair {

@@ -133,6 +133,8 @@ TEST(NativeVectorLoops, RandomLoops) {
     const std::string cpu_level = std::min<std::string>(
         host_cpu_level(), std::array{"x86-64", "x86-64-v3", "x86-64-v4", "x86-64-v4"}[seed % 4]);
     EnginePair(loop_with_sinks(statements, seed % 5 == 0), table(), cpu_level).compare_stretch();
+    EnginePair(loop_with_sinks(statements, seed % 5 == 0), table(), cpu_level + kBrief)
+        .compare_stretch();
   }
   EXPECT_GT(probe_counts()["codegen.keys_in_array"], 0);
   EXPECT_GT(probe_counts()["codegen.tallied_block"] - tallied_before, loops / 2);

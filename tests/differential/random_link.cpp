@@ -20,9 +20,9 @@ RoundResult RandomLink::run_round(const RoundRequest& asked) {
   const RoundRequest request = with_seeds_divided(asked);
   const std::string text = to_string(load_program(request.code.program));
   if (std::ranges::find(programs_, text) == programs_.end()) programs_.push_back(text);
-  // Pieces this short would not reach a vector loop.
-  const CompiledProgram& machine_code =
-      compiled(options_.piece_records < 4 ? as_brief(request.code.program) : request.code.program);
+  const CompiledProgram& machine_code = compiled(
+      options_.piece_records < 4 || options_.piece_records % 3 == 0 ? as_brief(request.code.program)
+                                                                    : request.code.program);
 
   // Small tables must take the path of large ones.
   PieceCode code = request.code;

@@ -7,6 +7,7 @@
 
 #include "base/brief_programs.h"
 #include "base/codec.h"
+#include "base/probe.h"
 #include "io/env.h"
 #include "jobs/executor.h"
 #include "storage/scanner.h"
@@ -57,6 +58,7 @@ class FakeExecutor final : public Executor {
     CW_CHECK(task.round->object == processor);
     ++pieces_started;
     if (is_brief(task.round->code.program)) {
+      CW_PROBE("a piece was hurried");
       auto plain = std::make_shared<RoundCode>(*task.round);
       plain->code.program = without_brief_mark(task.round->code.program);
       task.round = std::move(plain);
@@ -75,9 +77,9 @@ class FakeExecutor final : public Executor {
     co_return PieceResult{std::move(result), time.count()};
   }
 
-  MachineCode compile(std::string_view /*program*/) const override {
+  MachineCode compile(std::string_view program) const override {
     ++compilations;
-    return {processor, processor};
+    return {processor, processor, "", is_brief(program)};
   }
 
   Bytes merge(const PieceCode& /*code*/, std::span<const std::string_view> bodies,

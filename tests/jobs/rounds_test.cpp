@@ -327,22 +327,23 @@ TEST(Rounds, LargeArgumentsAreLoadedOnceByFewHolders) {
   }
 }
 
-TEST(Rounds, ALookUpIsCompiledInAHurryUntilItTakesLong) {
-  JobCluster cluster({});
-  const KeySet account({KeyInterval::with_prefix(cluster.key(3))});
-  const ProbeCount brief("optimisation.brief_programs");
-  cluster.scan(0, account);
-  cluster.set_time_per_record(20ms);
-  cluster.scan(0, account);
-  EXPECT_EQ(brief(), 2);
-  cluster.simulator.run_for(1s);
-  cluster.scan(0, account);
-  EXPECT_EQ(brief(), 2);
-  EXPECT_EQ(cluster.node(0).executor.compilations, 2);
+TEST(Rounds, HurriedCodeIsReplacedOnceThatPays) {
+  JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
+  const ProbeCount hurried("a piece was hurried");
+  const ProbeCount swaps("jobs.better_code_taken");
   cluster.set_time_per_record(1us);
-  cluster.scan(1);
-  cluster.scan(2, KeySet({KeyInterval{cluster.key(3), cluster.key(5)}}));
-  EXPECT_EQ(brief(), 2);
+  cluster.scan(0);
+  EXPECT_GT(hurried(), 0);
+  EXPECT_EQ(cluster.node(0).executor.compilations, 1);
+  EXPECT_EQ(swaps(), 0);
+  cluster.set_time_per_record(1ms);
+  cluster.scan(0);
+  cluster.scan(0);
+  EXPECT_GT(swaps(), 0);
+  EXPECT_EQ(cluster.node(0).executor.compilations, 2);
+  const auto before = hurried();
+  cluster.scan(0);
+  EXPECT_EQ(hurried(), before);
 }
 
 TEST(Scheduling, AShortJobPassesLongOnes) {

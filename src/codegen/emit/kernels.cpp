@@ -140,21 +140,21 @@ BodyLoop emit_row_loop(Flow& f, std::span<const FunctionIndex> settlers) {
   return loop;
 }
 
-void emit_body(Flow& f, const RewrittenProgram& rewritten, bool with_vector_loops) {
+void emit_body(Flow& f, const RewrittenProgram& rewritten) {
   const BodyLoop loop = emit_row_loop(f, rewritten.settlers);
   if (f.types.changed) return;
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
-  f.manifest.has_filter = with_vector_loops && emit_filter(f, loop);
+  f.manifest.has_filter = emit_filter(f, loop);
   if (f.manifest.has_filter && !rewritten.scout) {
     emit_gate(f, loop);
     emit_search(f, loop);
   }
-  const bool tallies = with_vector_loops && emit_tally_loop(f, loop);
+  const bool tallies = emit_tally_loop(f, loop);
   if (!tallies && !f.manifest.has_filter && !rewritten.scout) {
     loop.selected->replaceAllUsesWith(loop.position);
     emit_body_prefetch(f, loop, loop.position);
   }
-  if (with_vector_loops) emit_group_prefetches(f, loop, loop.position);
+  emit_group_prefetches(f, loop, loop.position);
   expand_text_reads(f);
 }
 
@@ -172,8 +172,8 @@ void emit_ending(Flow& f, FunctionIndex function, bool changes_carry) {
 }
 
 std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
-                                        const RewrittenProgram& rewritten, bool with_vector_loops,
-                                        Knowledge& knowledge, Manifest& manifest) {
+                                        const RewrittenProgram& rewritten, Knowledge& knowledge,
+                                        Manifest& manifest) {
   const Program& program = rewritten.program;
   auto module = std::make_unique<llvm::Module>("piece", context);
   manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size())};
@@ -181,7 +181,7 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
   knowledge.name_places = 0;
   knowledge.types.changed = false;
   Flow body(*module, kBodySymbol, program, knowledge, manifest);
-  emit_body(body, rewritten, with_vector_loops);
+  emit_body(body, rewritten);
   if (program.finish) {
     Flow finish(*module, kFinishSymbol, program, knowledge, manifest);
     emit_ending(finish, *program.finish, false);
@@ -237,15 +237,13 @@ void add_scout(llvm::Module& module, const Scout& scout, Manifest& manifest) {
 }  // namespace
 
 std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Program& program,
-                                           bool with_vector_loops, Manifest& manifest,
-                                           std::string& left_to_python) {
+                                           Manifest& manifest, std::string& left_to_python) {
   RewrittenProgram rewritten = rewrite(program);
-  if (!with_vector_loops) rewritten.scout.reset();
   Knowledge knowledge(rewritten.program);
   try {
     if (program.sinks.size() > kMaxSinks) throw Unsupported("the loop updates too many things");
     for (int emission = 0; emission < kMaxEmissions; ++emission) {
-      auto module = emit_once(context, rewritten, with_vector_loops, knowledge, manifest);
+      auto module = emit_once(context, rewritten, knowledge, manifest);
       if (knowledge.types.changed) continue;
       if (rewritten.scout) add_scout(*module, *rewritten.scout, manifest);
       left_to_python = knowledge.left_to_python;

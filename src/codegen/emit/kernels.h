@@ -11,7 +11,6 @@ namespace chunkwise::codegen {
 
 // Fills in all of `manifest` but its machine code. Throws Unsupported, which names the line.
 std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Program& program,
-                                           bool with_vector_loops, Manifest& manifest,
-                                           std::string& left_to_python);
+                                           Manifest& manifest, std::string& left_to_python);
 
 }  // namespace chunkwise::codegen

@@ -13,9 +13,8 @@ constexpr size_t kFewKeys = 256;
 
 bool reads_few_records(const RoundRequest& request, const Layout& layout, const TableInfo& table,
                        uint64_t records) {
-  if (request.source.table || !request.source.sides.empty()) return false;
-  // A range whose size is not known yet counts for little, and a large table has many.
-  if (records > 0 && records <= kFewRecords && layout.count_in(table.id) == 1) return true;
+  if (request.source.table) return is_brief(request.code.program);
+  if (records <= kFewRecords) return true;
   const auto is_one_small_key = [&](const KeyInterval& keys) {
     if (keys.begin.bytes.empty()) return false;
     const Key leading{Bytes(leading_prefix(table.schema, keys.begin.bytes))};
