@@ -4,10 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "log/compactor.h"
 #include "log/landmark.h"
 #include "log/log_store.h"
+#include "log/opening.h"
 #include "log/proposals.h"
 #include "log/requests.h"
+#include "log/witness_calls.h"
 
 namespace chunkwise {
 
@@ -67,10 +70,8 @@ class LogMember::Impl {
     work_.notify();
   }
 
-  // A state from before `epoch` would keep some of what those entries held. It stays in force, as a
-  // leader that has yet to purge may send them to a new member.
   bool compact_through(Epoch epoch) {
-    compact_through_ = std::max(compact_through_, epoch);
+    compactor_.require_through(epoch);
     work_.notify();
     if (!raft_ || !raft_->log().last() || stored_snapshot_ >= epoch) return true;
     if (applied_.epoch < epoch) {
@@ -97,14 +98,7 @@ class LogMember::Impl {
       co_await changed_.wait();
     }
     if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
-    std::vector<Task<Result<raft::Testimony>>> calls;
-    calls.reserve(seeds_.size());
-    for (const Address& seed : seeds_) {
-      calls.push_back(ask_witness(seed));
-    }
-    for (Result<raft::Testimony>& testimony : co_await when_all(std::move(calls))) {
-      if (testimony && (testimony->term || !testimony->is_blank())) co_return false;
-    }
+    if (co_await raft::is_known_to_any(env_, seeds_, settings_)) co_return false;
     if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
     raft_->found(std::move(commands));
     work_.notify();
@@ -165,16 +159,9 @@ class LogMember::Impl {
 
   FetchSnapshot::Reply snapshot_for(const Address& node, Epoch at_least) {
     require_leader(leading_);
-    const raft::EntryLog& log = raft_->log();
-    if (log.membership().find(node) != nullptr) return std::nullopt;
+    if (raft_->log().membership().find(node) != nullptr) return std::nullopt;
     CW_PROBE("log.snapshot_for_former_member");
-    if (log.snapshot().stamp.epoch < std::min(at_least, applied_.epoch)) {
-      raft_->compact(applied_.epoch, machine_.save());
-      work_.notify();
-    }
-    Bytes whole = encode(log.snapshot());
-    return raft::Message{raft_->state().term, raft::SnapshotPart{log.snapshot().stamp, 0,
-                                                                 whole.size(), std::move(whole)}};
+    return compactor_.whole_state(*raft_, applied_.epoch, at_least);
   }
 
   void receive(const Address& from, raft::Message message) {
@@ -184,56 +171,23 @@ class LogMember::Impl {
   }
 
   Task<> start() {
-    Result<raft::Start> start = co_await attempt(load());
-    if (!start) env_.halt(start.error().what());
-    if (start->has_history && start->state.standing != Standing::kSound) {
+    auto opened = co_await attempt(raft::open_own_log(env_, settings_, referrer_, disk_trouble_));
+    if (!opened) env_.halt(opened.error().what());
+    auto [start, is_trusted] = opened.take();
+    if (start.has_history && start.state.standing != Standing::kSound) {
       spdlog::info("{} cannot vouch for its commit log, and is recovering", env_.address());
     }
     co_await landmark_.loaded();
-    raft_.emplace(start.take(), seeds_, settings_, env_.random().next());
+    raft_.emplace(std::move(start), seeds_, settings_, env_.random().next());
     raft_->set_landmark(landmark_.stamp());
     if (!seeds_.empty()) landmark_.set_seeded(true);
     if (landmark_.seeded() || had_seeds_) raft_->require_informed_witness();
-    if (trusted_unread_ && raft_->trust_disk()) landmark_.forget();
+    if (is_trusted && raft_->trust_disk()) landmark_.forget();
     serve();
-    tasks_.spawn(call_witnesses());
+    tasks_.spawn(raft::call_witnesses(env_, *raft_, settings_, work_));
     tasks_.spawn(run());
     tasks_.spawn(keep_time());
     tasks_.spawn(watch_file());
-  }
-
-  // A file that cannot be read now may be the only copy, and sound once the cause is mended. So it
-  // is given up only where the log can do without it, or on the operator's word.
-  Task<raft::Start> load() {
-    raft::Reading reading = co_await raft::read_own_file(env_);
-    if (reading.trouble.empty()) co_return co_await raft::load(env_, std::move(reading));
-    CW_PROBE("log.file_unreadable");
-    disk_trouble_ = fmt::format(
-        "{} cannot read its commit log, and keeps it as it is: {}. Mend that, and it goes on. Only "
-        "if the file is beyond repair does `chunkwise trust-disks --accept-loss` go on without it",
-        env_.address(), reading.trouble);
-    spdlog::warn(disk_trouble_);
-    Service meanwhile(env_.rpc());
-    meanwhile.serve<raft::Locate>(
-        [this](raft::Locate /*call*/) { return raft::Locate::Reply{status()}; });
-    meanwhile.serve<raft::TrustDisk>([this](raft::TrustDisk /*call*/) {
-      trusted_unread_ = true;
-      return status();
-    });
-    while (!reading.trouble.empty() && !trusted_unread_ && !co_await goes_on_without_it()) {
-      co_await env_.sleep(settings_.election_timeout);
-      reading = co_await raft::read_own_file(env_);
-    }
-    disk_trouble_.clear();
-    // An operator who gave up a file that has then been read has given up nothing.
-    trusted_unread_ = trusted_unread_ && !reading.trouble.empty();
-    co_return co_await raft::load(env_, std::move(reading));
-  }
-
-  // Whether the log has a leader, or would elect one if this member answered with an empty disk.
-  Task<bool> goes_on_without_it() {
-    if (referrer_ == nullptr) co_return false;
-    co_return raft::could_elect(co_await referrer_->survey());
   }
 
   void serve() {
@@ -284,31 +238,6 @@ class LogMember::Impl {
         "Otherwise move the folder aside, as it alone has the writes that it has taken since, and "
         "start it on its newer disk or a new folder, with other nodes as seeds",
         landmark.epoch, witness));
-  }
-
-  Task<> call_witnesses() {
-    for (Duration pause = settings_.heartbeat();;
-         pause = std::min(2 * pause, 2 * settings_.election_timeout)) {
-      std::vector<Task<>> calls;
-      for (Address& witness : raft_->next_witnesses()) {
-        calls.push_back(call_witness(std::move(witness)));
-      }
-      if (raft_->state().standing != Standing::kDoubtful) co_return;
-      co_await when_all(std::move(calls));
-      co_await env_.sleep(pause);
-    }
-  }
-
-  Task<Result<raft::Testimony>> ask_witness(Address witness) {
-    return attempt(
-        env_.rpc().call(std::move(witness), raft::Testify{}, settings_.election_timeout));
-  }
-
-  Task<> call_witness(Address witness) {
-    Result<raft::Testimony> testimony = co_await ask_witness(witness);
-    if (!testimony) co_return;
-    raft_->hear(witness, *testimony);
-    work_.notify();
   }
 
   Task<> keep_time() {
@@ -398,34 +327,11 @@ class LogMember::Impl {
     }
     raft_->set_landmark(landmark_.stamp());
     applied_epoch_.advance(applied_.epoch);
-    if (!is_saving_ && is_snapshot_due()) {
-      is_saving_ = true;
-      tasks_.spawn(save(applied_.epoch, machine_.freeze()));
-    }
-    raft_->forget_through(compact_through_);
-  }
-
-  Task<> save(Epoch epoch, std::function<Bytes()> encode_state) {
-    Bytes state = co_await env_.offload(std::move(encode_state), Haste::kUpkeep);
-    // No entry is written while a large state is, so members had better take turns.
-    if (state.size() > settings_.message_bytes) due_share_ = 1 - env_.random().fraction() / 4;
-    if (raft_->log().snapshot().stamp.epoch < epoch) raft_->compact(epoch, std::move(state));
-    is_saving_ = false;
-    work_.notify();
+    compactor_.follow(*raft_, applied_.epoch);
   }
 
   std::vector<Address> applied_voters() const {
     return raft_->log().membership_at(applied_.epoch).voters();
-  }
-
-  bool is_snapshot_due() const {
-    const Epoch since = raft_->log().snapshot().stamp.epoch;
-    const auto fills = [&](uint64_t used, uint64_t most) {
-      return static_cast<double>(used) >= due_share_ * static_cast<double>(most);
-    };
-    return (since < compact_through_ && compact_through_ <= applied_.epoch) ||
-           fills(applied_.epoch.value - since.value, settings_.snapshot_epochs) ||
-           fills(raft_->log().bytes_between(since, applied_.epoch), settings_.snapshot_bytes);
   }
 
   void note_leader() {
@@ -570,22 +476,19 @@ class LogMember::Impl {
   raft::Landmark landmark_{env_};
   Epoch data_held_;
   bool had_seeds_ = false;
-  bool trusted_unread_ = false;
   std::function<void(std::string_view)> screen_;
   std::function<Bytes()> notice_;
   std::optional<raft::Raft> raft_;  // None until the disk has been read.
   raft::Proposals proposals_;
   Stamp applied_;
-  Epoch compact_through_;
   Epoch stored_snapshot_;
   bool is_fetching_ = false;
-  bool is_saving_ = false;
-  double due_share_ = 1;  // Of the settings' limits, at which it next saves its state.
-  Term leading_;          // The term in which it is the established leader, if any.
+  Term leading_;  // The term in which it is the established leader, if any.
   uint64_t file_size_ = 0;
   std::string disk_trouble_;
 
   Signal work_;
+  raft::Compactor compactor_{env_, machine_, settings_, work_};
   WaitList changed_;
   Watch<Epoch> applied_epoch_;
   Watch<Term> led_term_;  // The last term whose leader it has known.
