@@ -45,6 +45,7 @@ class Readable(TableParameter):
         self.key: tuple[str, ...] = tuple(described["key"])
         self._transport = transport
         self._path = table_path(self.name)
+        self._streamed_types: dict[str, Any] = {}
 
     def __len__(self) -> int:
         return self.count()
@@ -90,6 +91,20 @@ class Readable(TableParameter):
     def to_arrow(self, columns: Sequence[str] | None = None, **options: Any) -> Any:
         """What `scan` gives for the same arguments, as an Arrow table."""
         return frames.pages_to_arrow(self._pages({"limit": FRAME_PAGE}, columns, **options))
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
+        """`to_arrow`, for Polars, DuckDB and the like."""
+        table = self.to_arrow()
+        # A reader may ask once for the types and again for the records, which it would misread.
+        before, self._streamed_types = self._streamed_types, {f.name: f.type for f in table.schema}
+        if changed := [
+            n for n, kind in self._streamed_types.items() if before.get(n, kind) != kind
+        ]:
+            raise InvalidInput(
+                f"the decimals in '{changed[0]}' have other places than when {self.name} was last "
+                "read as Arrow; try again, or pass its to_arrow()"
+            )
+        return table.__arrow_c_stream__(requested_schema)
 
     def _pages(
         self,

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .file_list import list_files
+from .frames import from_stream
 from .parquet import ParquetFiles
 
 
@@ -20,6 +21,7 @@ def resolve(source: Any, reading: dict[str, Any]) -> Any:
     options that Parquet has are taken out of `reading`, and so are those that are None."""
     for name in [name for name, value in reading.items() if value is None]:
         del reading[name]
+    source = from_stream(source)
     if isinstance(source, str | os.PathLike):
         source = [source]
     elif isinstance(source, Iterator):

@@ -15,6 +15,7 @@ from typing import Any
 from . import loading
 from .batches import is_arrow, is_frame, pack_batch, pack_keys, updated_columns
 from .errors import Denied, InvalidInput, Unavailable, in_doubt
+from .frames import from_stream
 from .job import JOB_TIMEOUT, Snapshot
 from .parquet import ParquetFiles, Run
 from .parquet_pages import pages_of, sample_of
@@ -44,7 +45,7 @@ class Table(Readable):
 
     def write(self, rows: Any, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
         """Puts dicts, a DataFrame or an Arrow table, as one atomic batch."""
-        return self.write_page(pack_batch(self.columns, rows), timeout=timeout)
+        return self.write_page(pack_batch(self.columns, from_stream(rows)), timeout=timeout)
 
     def write_page(self, page: bytes, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
         """`write` for records that are already in the HTTP API's packed format."""

@@ -29,6 +29,24 @@ def test_parquet_and_arrow(db, tmp_path):
         assert list(db.load(next(_names), source, "id").scan()) == records
 
 
+def test_arrows_stream_goes_both_ways(db):
+    class Offer:
+        def __arrow_c_stream__(self, requested_schema=None):
+            return pyarrow.Table.from_pylist(records).__arrow_c_stream__(requested_schema)
+
+    records = [{"id": 1, "at": NOON, "usd": Decimal("1.5")}]
+    table = db.load(next(_names), Offer(), "id")
+    assert pyarrow.table(table).to_pylist() == records
+    records = [{"id": 1, "at": NOON, "usd": Decimal("1.25")}]
+    table.write(Offer())
+    with pytest.raises(chunkwise.InvalidInput, match="'usd' have other places"):
+        pyarrow.table(table)
+    assert pyarrow.table(table).to_pylist() == records
+    for outside in table, db:
+        with pytest.raises(chunkwise.Refused, match="as a parameter of its own"):
+            table.run(lambda rows: outside)
+
+
 def forms(arrow, tmp_path, **writing):
     parquet.write_table(arrow, tmp_path / "a.parquet", **writing)
     frame = arrow.to_pandas(types_mapper=pandas.ArrowDtype)

@@ -31,6 +31,7 @@ from types import (
 from typing import Any, Protocol
 
 from ..errors import InvalidInput, Refused
+from ..second_tables import TableParameter
 from . import package_values
 from .aliases import CONTAINERS, Aliases, refuse_stale_hashes, refuse_weak, viewed
 from .foreign import Kind, common_kind, kind_of, plain_value
@@ -260,6 +261,11 @@ class ValueWriter:
             return f"{self.write(kind, module)}.utc"
         if kind in weakref.ProxyTypes:  # It would pass for what it refers to.
             refuse_weak(kind)
+        if issubclass(kind, TableParameter) or kind.__module__ == "chunkwise.database":
+            raise Refused(
+                f"a job cannot use a {kind.__name__} from outside it; pass each further table as "
+                "a parameter of its own, as in txns.run(job, shops=shops)"
+            )
         if isinstance(value, ModuleType):
             self._linker.add_module(value)
             return import_expression(value.__name__)
