@@ -43,6 +43,8 @@ constexpr uint64_t kRecordsPerMovedRow = 24;
 constexpr double kThresholdsInLongRelay = 2048;
 constexpr double kMoreForEachCall = 6400;  // That a record makes.
 constexpr uint64_t kKeysWorthLanes = 8;
+// A joint stage looks at the entries of all its dicts for each key.
+constexpr size_t kMostSiblings = 8;
 // Every loop pays for its pilot and one in five gains, so a round must ask a dozen nodes or so
 // (journal/fewer-steps.md).
 constexpr SizeCap kThresholdsWorthAPilot{512};
@@ -55,11 +57,10 @@ bool has_parts(const std::optional<Packing>& packing) {
   return packing && (packing->boxed || !packing->column);
 }
 
-Log joint_log(Log log, const Log& other) {
+void add_sibling(Log& log, const Log& other) {
   log.sinks.insert(log.sinks.end(), other.sinks.begin(), other.sinks.end());
   log.variables.insert(log.variables.end(), other.variables.begin(), other.variables.end());
   log.must_stay |= other.must_stay;
-  return log;
 }
 
 ScratchId id_of(TableLink& table) {
@@ -169,24 +170,35 @@ void Outlets::join_siblings() {
            !outlet.route->groups && !outlet.log->has_entries && outlet.log->is_folded &&
            outlet.route->cells == analysis::IndexSet(outlet.log->variables);
   };
-  for (size_t first = 0; first < outlets_.size(); ++first) {
-    for (size_t next = first + 1; is_by_key(outlets_[first]) && next < outlets_.size(); ++next) {
-      const Outlet &one = outlets_[first], &other = outlets_[next];
-      if (!is_by_key(other) || one.route->format.grouping != other.route->format.grouping ||
-          one.route->is_at_leading_key != other.route->is_at_leading_key) {
-        continue;
-      }
-      Outlet joint{.log = &context_.joint_logs.emplace_back(joint_log(*one.log, *other.log)),
-                   .route = choose_joint_route(plan_, context_.joint_logs.back(), seen_),
-                   .is_forced = true,
-                   .is_limited = false,
-                   .is_joint = true};
-      if (!is_by_key(joint) || !CW_OPTIMISE("joint_logs")) continue;
-      if (!one.is_joint) siblings_.push_back(one);
-      siblings_.push_back(other);
-      outlets_[first] = std::move(joint);
-      outlets_.erase(outlets_.begin() + static_cast<ptrdiff_t>(next--));
+  std::vector<std::vector<Outlet>> families;
+  for (const Outlet& outlet : outlets_) {
+    if (!is_by_key(outlet)) continue;
+    const auto takes_it = [&](const std::vector<Outlet>& family) {
+      const LogRoute& route = *family.front().route;
+      return family.size() < kMostSiblings &&
+             route.format.grouping == outlet.route->format.grouping &&
+             route.is_at_leading_key == outlet.route->is_at_leading_key;
+    };
+    const auto family = std::ranges::find_if(families, takes_it);
+    (family != families.end() ? *family : families.emplace_back()).push_back(outlet);
+  }
+  for (const std::vector<Outlet>& family : families) {
+    if (family.size() == 1) continue;
+    Log& log = context_.joint_logs.emplace_back(*family.front().log);
+    for (const Outlet& other : std::span(family).subspan(1)) {
+      add_sibling(log, *other.log);
     }
+    Outlet joint{.log = &log,
+                 .route = choose_joint_route(plan_, log, seen_),
+                 .is_forced = true,
+                 .is_limited = false,
+                 .is_joint = true};
+    if (!is_by_key(joint) || !CW_OPTIMISE("joint_logs")) continue;
+    *std::ranges::find(outlets_, family.front().log, &Outlet::log) = std::move(joint);
+    std::erase_if(outlets_, [&](const Outlet& outlet) {
+      return std::ranges::count(family, outlet.log, &Outlet::log) > 0;
+    });
+    siblings_.insert(siblings_.end(), family.begin(), family.end());
   }
 }
 
