@@ -113,6 +113,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 ## The splitter: plans
 
 - [A folder for each stage, and a record of plans](folders-and-recorded-plans.md)
+- [Fewer steps](fewer-steps.md)
 - [Chunks in other orders](chunks-in-other-orders.md)
 - [Repairs and float sums across many pieces](repair-rounds.md)
 - [Float sums with one scan](kept-addends.md)
