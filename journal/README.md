@@ -182,6 +182,8 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [A flat interpreter for the Python engine](python-engine.md)
 - [Short filters, gates and searches](short-filters-and-gates.md)
 - [The hash of a word, and the vector state after a checksum](word-hash.md)
+- [Iterators, slices and reductions stay out of the heap](values-in-registers.md)
+- [What the switches of native code and the specialiser gain](measured-switches.md)
 
 ## Pythons, packages and models
 

@@ -1,6 +1,6 @@
 # wrong-1340: An inline `pairwise` took its first item too early
 
-**Found by** an independent tester (a model), minutes after inline iterators landed. No release had it.
+**Found by** an independent tester (a model), minutes after [inline iterators](../values-in-registers.md) landed. No release had it.
 
 **What happened.** With an iterator `it`, `zip(it, pairwise(it))` paired other items than CPython does. `zip(it, pairwise([]))` left `it` untouched, where CPython takes one item from it.
 
