@@ -15,7 +15,6 @@ namespace chunkwise {
 namespace {
 
 // For each entry of Holding::threshold.
-constexpr uint64_t kLeastRecordsPerEntry = 32;
 constexpr uint64_t kRecordsOfWorkerPerEntry = 40;
 constexpr uint64_t kMostWorkers = 256;
 constexpr uint64_t kLeastCalls = 16;
@@ -161,10 +160,6 @@ Misfit Pilot::foresee() try {
   return misfit;
 } catch (const CannotFold&) {
   return {};
-}
-
-bool is_worth_a_pilot(const TableLink& table) {
-  return table.rough_size() / kLeastRecordsPerEntry > Holding::threshold;
 }
 
 }  // namespace chunkwise

@@ -34,7 +34,4 @@ class Pilot {
   std::unique_ptr<Engines> engines_;
 };
 
-// Whether a round on the table costs far more than a pilot.
-bool is_worth_a_pilot(const TableLink& table);
-
 }  // namespace chunkwise

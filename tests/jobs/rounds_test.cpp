@@ -1,6 +1,7 @@
 // Rounds, pages and scheduling, with nothing failing.
 #include <gmock/gmock.h>
 
+#include "base/sample_page.h"
 #include "jobs/job_cluster.h"
 
 namespace chunkwise {
@@ -153,6 +154,37 @@ TEST(Pages, ReadingAheadGivesEveryRecordOnceDespiteOtherReads) {
   };
   EXPECT_FALSE(cluster.wait(cluster.start(0, {})).report.outcome.failure);
   EXPECT_GE(read_ahead(), 9);
+}
+
+TEST(Pages, ASampleHasSeveralOfTheNodesOwnRangesAndNeedsNoOtherNode) {
+  JobCluster cluster({.ranges = 20, .accounts = 1000});
+  cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
+    cluster.simulator.partition({cluster.machine(0).address()});
+    const RecordBatch sample = (co_await link.read_page(sample_request({0}, 400))).records;
+    cluster.simulator.heal();
+    EXPECT_NEAR(sample.size, 400, 4);
+    std::set<const Range*> ranges;
+    for (size_t row = 0; row < sample.size; ++row) {
+      const auto account = std::get<int64_t>(sample.columns[0].view().field(ColumnType::kInt, row));
+      const Range& range = cluster.layout().range_at(cluster.table, cluster.key(account, 0));
+      EXPECT_NE(range.holder(cluster.node(0).store.view().self()), nullptr);
+      ranges.insert(&range);
+    }
+    EXPECT_EQ(ranges.size(), 4);
+  };
+  EXPECT_FALSE(cluster.wait(cluster.start(0, {})).report.outcome.failure);
+}
+
+TEST(Pages, ANodeWithoutAReplicaGivesAnEmptySample) {
+  JobCluster cluster({.ranges = 1});
+  size_t empty = 0;
+  for (size_t i = 0; i < 5; ++i) {
+    cluster.node(i).executor.before_rounds = [&](JobLink& link) -> Task<> {
+      empty += (co_await link.read_page(sample_request({0}, 400))).records.size == 0 ? 1 : 0;
+    };
+    EXPECT_FALSE(cluster.wait(cluster.start(i, {})).report.outcome.failure);
+  }
+  EXPECT_EQ(empty, 2);
 }
 
 TEST(Pages, AScanAndAGetSeeEveryRecordOnce) {
