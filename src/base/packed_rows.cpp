@@ -225,12 +225,14 @@ void PackedRows::move_positions(const Schema& schema, ColumnIndex position, int6
   if (distance == 0 || std::ranges::count(schema.key, position) == 0) return;
   const bool is_last = position == schema.key.back();
   if (is_last) start = static_cast<int64_t>(static_cast<uint64_t>(start) + distance);
-  // The ends of a run's other batches are values of the leading key alone.
-  if (!is_sorted && position != schema.key.front()) return;
-  is_sorted = is_sorted && is_last && within.end;
-  within = is_sorted ? KeyInterval{with_moved_end(std::move(within.begin), distance),
-                                   with_moved_end(std::move(*within.end), distance, 1)}
-                     : KeyInterval();
+  // A bucket's ends are values of the leading key alone, unless it has just one.
+  const bool has_positions = is_sorted || may_straddle(schema, within.begin);
+  if (!has_positions && position != schema.key.front()) return;
+  const bool moves = has_positions && is_last && within.end;
+  is_sorted = is_sorted && moves;
+  within = moves ? KeyInterval{with_moved_end(std::move(within.begin), distance),
+                               with_moved_end(std::move(*within.end), distance, 1)}
+                 : KeyInterval();
 }
 
 }  // namespace chunkwise

@@ -38,10 +38,17 @@ bool has_loose_texts(const StoredRows& batch) {
   return rows.row_text_bytes > 0 && rows.size >= kSortedBatchRows && rows.within == KeyInterval();
 }
 
-// All keys, unless it has been dealt.
-const KeyInterval& bucket_of(const StoredRows& batch) {
-  static const KeyInterval all;
-  return batch.rows().is_sorted || batch.rows().within.empty() ? all : batch.rows().within;
+bool is_dealt(const StoredRows& batch) {
+  const PackedRows& rows = batch.rows();
+  return !rows.is_sorted && !rows.within.empty() && rows.within != KeyInterval();
+}
+
+// All keys, unless it has been dealt. A bucket of one key has all its positions.
+KeyInterval bucket_of(const Schema& schema, const StoredRows& batch) {
+  if (!is_dealt(batch)) return {};
+  const KeyInterval& keys = batch.rows().within;
+  if (!may_straddle(schema, keys.begin)) return keys;
+  return keys.hull(KeyInterval::with_prefix({Bytes(leading_prefix(schema, keys.begin.bytes))}));
 }
 
 std::span<const Key> cuts_within(std::span<const Key> cuts, const KeyInterval& keys) {
@@ -100,19 +107,25 @@ rows::Sample sample_of(const Schema& schema, const Batches& batches, size_t coun
   return rows::thin(std::move(sample), count, phase);
 }
 
-void order_by_bucket(Batches& batches) {
-  std::vector<StoredRows*> order;
-  std::ranges::transform(batches, std::back_inserter(order), [](auto& batch) { return &batch; });
-  std::ranges::sort(order, [](const StoredRows* a, const StoredRows* b) {
-    return std::tie(bucket_of(*a).begin, bucket_of(*a).end, a) <
-           std::tie(bucket_of(*b).begin, bucket_of(*b).end, b);
-  });
+void order_by_bucket(const Schema& schema, Batches& batches) {
+  std::vector<std::tuple<Key, std::optional<Key>, size_t>> order;
+  for (const StoredRows& batch : batches) {
+    auto [begin, end] = bucket_of(schema, batch);
+    order.emplace_back(std::move(begin), std::move(end), order.size());
+  }
+  std::ranges::sort(order);
   Batches sorted;
   sorted.reserve(order.size());
-  for (StoredRows* const batch : order) {
-    sorted.push_back(std::move(*batch));
+  for (const auto& [begin, end, index] : order) {
+    sorted.push_back(std::move(batches[index]));
   }
   batches = std::move(sorted);
+}
+
+bool passes_unread(const Batches& wave, std::span<const Key> cuts, const RowFolds& folds) {
+  return folds.by_tag.empty() && std::ranges::all_of(wave, [&](const StoredRows& batch) {
+           return batch.is_resident() && is_dealt(batch) && rows::hand_of_all(batch.rows(), cuts);
+         });
 }
 
 std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, Batches wave,
@@ -121,17 +134,18 @@ std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, Batches wav
   std::vector<std::vector<PackedRows>> hands(cuts.size() + 1);
   size_t untried = 0;  // Buckets that are still to be passed on without folding.
   for (auto first = wave.begin(), end = first; first != wave.end(); first = end) {
-    const KeyInterval keys = bucket_of(*first);
-    end = std::find_if(first, wave.end(), [&](auto& each) { return bucket_of(each) != keys; });
-    const bool is_dealt = keys != KeyInterval();
-    const bool is_whole = is_dealt && rows::hand_of_all(first->rows(), cuts);
+    const KeyInterval keys = bucket_of(schema, *first);
+    end = std::find_if(first, wave.end(),
+                       [&](auto& each) { return bucket_of(schema, each) != keys; });
+    const bool is_bucket = is_dealt(*first);
+    const bool is_whole = is_bucket && cuts_within(cuts, keys).empty();
     const bool may_fold = !folds.by_tag.empty() && end - first > 1;
-    const bool is_folded = may_fold && (untried == 0 || !is_dealt);
+    const bool is_folded = may_fold && (untried == 0 || !is_bucket);
     if (may_fold && !is_folded) --untried;
     std::vector<PackedView> read;
     for (StoredRows& batch : std::span(first, end)) {
       const std::optional<size_t> hand = rows::hand_of_all(batch.rows(), cuts);
-      const bool is_ready = is_dealt || (finer.empty() && !has_loose_texts(batch));
+      const bool is_ready = is_bucket || (finer.empty() && !has_loose_texts(batch));
       if (hand && (is_sorted(batch) || (is_ready && !is_folded))) {
         CW_PROBE("exchange.batch_passed_unread");
         hands[*hand].push_back(std::move(batch).take());
@@ -152,7 +166,7 @@ std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, Batches wav
       packed::require(hand.has_value());
       hands[*hand].push_back(std::move(dealt));
     }
-    if (is_folded && is_dealt && (had - left) * kRowsPerFolded < had) untried = kBucketsPerTried;
+    if (is_folded && is_bucket && (had - left) * kRowsPerFolded < had) untried = kBucketsPerTried;
   }
   return hands;
 }
@@ -165,8 +179,8 @@ std::optional<std::vector<Key>> cuts_between_buckets(const Batches& batches, uin
   std::map<std::string_view, Edge> edges;
   uint64_t dealt = 0;
   for (const StoredRows& batch : batches) {
-    const KeyInterval& keys = bucket_of(batch);
-    if (keys == KeyInterval()) continue;
+    const KeyInterval& keys = batch.rows().within;
+    if (!is_dealt(batch)) continue;
     dealt += batch.bytes();
     edges[keys.begin.bytes].beginning += batch.bytes();
     if (keys.end) edges[keys.end->bytes].ending += batch.bytes();

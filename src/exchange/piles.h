@@ -25,13 +25,16 @@ void order_by_last_key(const Schema& schema, Batches& batches);
 rows::Sample sample_of(const Schema& schema, const Batches& batches, size_t count, uint64_t seed);
 
 // Brings those of a bucket together, and otherwise keeps their order.
-void order_by_bucket(Batches& batches);
+void order_by_bucket(const Schema& schema, Batches& batches);
 
 // The rows between each two cuts. A batch that lies between two is not read, unless to fold it. One
 // that is read is also divided at the `finer` cuts, which include the others.
 std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, Batches wave,
                                                std::span<const Key> cuts,
                                                std::span<const Key> finer, const RowFolds& folds);
+
+// Whether deal_wave will only hand their bytes on.
+bool passes_unread(const Batches& wave, std::span<const Key> cuts, const RowFolds& folds);
 
 // Cuts that leave most batches whole, about `pile_bytes` apart. None unless most of the rows are in
 // sorted batches that do not overlap.

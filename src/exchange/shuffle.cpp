@@ -146,13 +146,14 @@ Task<rows::Sample> Shuffler::sample(Schema schema, Batches batches, size_t count
 Task<> Shuffler::deal(Schema schema, Batches batches, std::vector<Key> cuts, std::vector<Key> finer,
                       RowFolds folds, TakeHands take) {
   const uint64_t wave_bytes = bytes_of_wave(finer.size() + 1, folds);
-  order_by_bucket(batches);
+  order_by_bucket(schema, batches);
   std::vector<Batches> waves = waves_of(std::move(batches), wave_bytes);
   const auto plan =
       std::make_shared<const std::tuple<Schema, std::vector<Key>, std::vector<Key>, RowFolds>>(
           std::move(schema), std::move(cuts), std::move(finer), std::move(folds));
   co_await for_each(waves.size(), wave_bytes, [&](size_t index) -> Task<> {
-    const uint64_t bytes = bytes_of(waves[index]);
+    const bool is_quick = passes_unread(waves[index], std::get<1>(*plan), std::get<3>(*plan));
+    const uint64_t bytes = is_quick ? 0 : bytes_of(waves[index]);
     co_await take(co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
       const auto& [own_schema, own_cuts, own_finer, own_folds] = *plan;
       return deal_wave(own_schema, std::exchange(wave, {}), own_cuts, own_finer, own_folds);

@@ -24,6 +24,7 @@ class StoredRows {
   const PackedRows& rows() const { return rows_; }
   uint64_t bytes() const { return rows_.plain_bytes; }
   size_t packed_bytes() const { return packed_bytes_; }
+  bool is_resident() const { return resident_ != nullptr; }
   // Throws kScratchLost if its file has gone bad.
   PackedView view() const;
   PackedRows take() &&;  // Likewise.

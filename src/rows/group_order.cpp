@@ -238,8 +238,11 @@ bool are_grouped_best(const Schema& schema, const ColumnBatch& rows) {
   if (schema.is_hashed()) return true;
   if (!is_word(schema.columns[schema.key[0]].type) || rows.size < kTriedRows) return false;
   const auto* const words = static_cast<const int64_t*>(rows.columns[schema.key[0]].values);
-  const size_t falls = std::transform_reduce(words + 1, words + kTriedRows, words, size_t{0},
-                                             std::plus(), std::less());
+  size_t falls = 0;
+  for (size_t i = 0; i < kTriedRows; ++i) {
+    const size_t row = i * (rows.size - 1) / kTriedRows;
+    falls += words[row + 1] < words[row] ? 1 : 0;
+  }
   return falls * kRowsPerFall > kTriedRows;
 }
 

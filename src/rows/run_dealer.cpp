@@ -1,10 +1,12 @@
 #include "rows/run_dealer.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <map>
 #include <numeric>
 #include <queue>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/leading_hash.h"
@@ -183,7 +185,11 @@ bool RunDealer::deal(RecordBatch& rows) {
 }
 
 void RunDealer::finish(std::vector<PackedRows>& batches) {
-  if (hands_) take(0, cuts_.size(), batches);
+  if (!hands_) return;
+  const auto is_used = [&](size_t bucket) { return hands_->rows_in(bucket, bucket + 1) > 0; };
+  const size_t used = std::ranges::count_if(std::views::iota(size_t{0}, cuts_.size() + 1), is_used);
+  has_few_keys_ = used <= kMostBuckets / 2;
+  take(0, cuts_.size(), batches);
   hands_.reset();
 }
 
@@ -201,7 +207,33 @@ void RunDealer::take(size_t first, size_t last, std::vector<PackedRows>& batches
   for (PackedRows& batch : std::span(batches).subspan(known)) {
     if (first > 0) batch.within.begin = cuts_[first - 1];
     if (last < cuts_.size()) batch.within.end = cuts_[last];
+    if (has_few_keys_ && first == last) narrow_to_one_key(batch);
   }
+}
+
+// Nodes can then cut a hot key's rows by position, between its runs, without reading them.
+void RunDealer::narrow_to_one_key(PackedRows& batch) {
+  if (schema_.key.size() != 2 || schema_.columns[schema_.key[1]].type != ColumnType::kInt) return;
+  const auto unpacked = [&](ColumnIndex index) {
+    ColumnData column;
+    unpack_column(column, schema_, index, std::array{batch.view()});
+    return column;
+  };
+  const auto extremes = [&](const ColumnData& column) {
+    return std::ranges::minmax(
+        std::span(reinterpret_cast<const int64_t*>(column.values.data()), batch.size));
+  };
+  const ColumnData leading = unpacked(schema_.key[0]);
+  if (is_text(leading.type) ? leading.view().dictionary_size != 1
+                            : extremes(leading).min != extremes(leading).max) {
+    return;
+  }
+  const auto [least, greatest] = extremes(unpacked(schema_.key[1]));
+  const auto key_at = [&](int64_t position) {
+    return make_key(schema_, std::array{leading.view().field(leading.type, 0), Field(position)});
+  };
+  batch.within = {key_at(least), key_at(greatest).successor()};
+  CW_PROBE("a bucket had one key");
 }
 
 }  // namespace chunkwise::rows

@@ -21,6 +21,7 @@ class RunDealer {
  private:
   bool choose_buckets(const RecordBatch& rows, bool are_last);
   bool deal(RecordBatch& rows);
+  void narrow_to_one_key(PackedRows& batch);
   void take(size_t first, size_t last, std::vector<PackedRows>& batches);
 
   const Schema& schema_;
@@ -29,6 +30,7 @@ class RunDealer {
   packed::Unset<int64_t> hashes_;
   packed::Unset<uint32_t> buckets_;
   std::optional<Hands> hands_;
+  bool has_few_keys_ = false;
 };
 
 }  // namespace chunkwise::rows

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "base/decimal_word.h"
 #include "base/optimisation.h"
@@ -135,7 +136,7 @@ class IdentityWriter {
       if (column == nullptr) {
         *out = mark;
         end = out + 1;
-      } else if (kind == Kind::kInt || kind == Kind::kDate || kind == Kind::kTimestamp) {
+      } else if (is_word(kind)) {
         end = write_word_identity(out, kind, flat->word(row));
       } else if (kind == Kind::kFloat || kind == Kind::kDecimal) {
         end = write_number_identity(out, kind, flat->word(row));
@@ -155,6 +156,37 @@ class IdentityWriter {
     return true;
   }
 
+  // Appends all rows and gives their `ends`, if each part is an int or a time in every row.
+  bool append_words(std::span<uint32_t> ends) {
+    const size_t most_bytes = steps_.size() * kMostWordIdentityBytes * ends.size();
+    const auto is_plain = [](const Step& step) {
+      return step.column == nullptr ||
+             (step.flat && is_word(step.flat->kind) && step.flat->nones == nullptr);
+    };
+    if (!std::ranges::all_of(steps_, is_plain) || most_bytes > UINT32_MAX) return false;
+    struct Part {
+      const int64_t* words;
+      Kind kind;
+      char mark;
+    };
+    std::vector<Part> parts;
+    for (const auto& [column, flat, mark] : steps_) {
+      parts.push_back(flat ? Part{static_cast<const int64_t*>(flat->words), flat->kind}
+                           : Part{.mark = mark});
+    }
+    const auto words = std::ranges::count_if(parts, [](Part part) { return part.words; });
+    char* const first = make_room((parts.size() + words * sizeof(int64_t)) * ends.size());
+    char* out = first;
+    for (size_t row = 0; row < ends.size(); ends[row++] = out - first) {
+      for (const auto [values, kind, mark] : std::span(parts)) {
+        if (values == nullptr) *out++ = mark;
+        if (values != nullptr) out = write_word_identity(out, kind, values[row]);
+      }
+    }
+    size_ = out - first;
+    return true;
+  }
+
   size_t size() const { return size_; }
   Bytes take() && {
     text_.resize(size_);
@@ -167,6 +199,10 @@ class IdentityWriter {
     std::optional<ScalarsView> flat;
     char mark = 0;  // In place of a column.
   };
+
+  static bool is_word(Kind kind) {
+    return kind == Kind::kInt || kind == Kind::kDate || kind == Kind::kTimestamp;
+  }
 
   void add_steps(const ValueColumn& column) {
     const std::optional<Bytes> before = identity_before_items(column.whole(), classes_);
@@ -182,7 +218,7 @@ class IdentityWriter {
   }
 
   char* make_room(size_t more) {
-    if (size_ + more > text_.size()) text_.resize(2 * (size_ + more));
+    if (size_ + more > text_.size()) text_.resize(2 * size_ + more);
     return text_.data() + size_;
   }
 
@@ -312,11 +348,12 @@ class RowMaker {
     IdentityWriter writer(keys, program_.classes);
     const std::span<uint32_t> codes = make_values<uint32_t>(column, rows_.size);
     column.offsets.resize(rows_.size + 1);
-    for (uint32_t row = 0; row < rows_.size; ++row) {
+    std::iota(codes.begin(), codes.end(), 0);
+    const bool are_words = writer.append_words(std::span(column.offsets).subspan(1));
+    for (uint32_t row = 0; !are_words && row < rows_.size; ++row) {
       if (!writer.append(row)) refuse_keys();
       if (writer.size() > UINT32_MAX) throw std::bad_alloc();
       column.offsets[row + 1] = writer.size();
-      codes[row] = row;
     }
     column.text = std::move(writer).take();
   }

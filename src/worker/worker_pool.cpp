@@ -279,16 +279,30 @@ Task<PieceResult> WorkerPool::run_once(PieceTask& task, const Interpreter& inter
 }
 
 Task<FromWorker> WorkerPool::receive(Worker& worker, const PieceTask& task) {
-  while (true) {
+  // Parts are kept together, since each that spills takes a file.
+  constexpr size_t kKeptPartBytes = 8 << 20;
+  std::optional<RunPart> waiting;
+  for (size_t waiting_bytes = 0; true;) {
     Bytes message = co_await worker.child->receive();
     const bool is_long = message.size() > kMostDecodedInPlace;
+    const size_t bytes = message.size();
     auto read = [message = std::move(message)] { return decode<FromWorker>(message); };
     auto reply = is_long ? co_await attempt(env_.offload(std::move(read))) : capture(read);
     if (!reply.ok()) throw Error(ErrorCode::kInternal, "a worker talked nonsense");
     auto* const part = std::get_if<RunPart>(&*reply);
+    if (waiting && (part == nullptr || part->is_first || part->run != waiting->run ||
+                    waiting_bytes + bytes > kKeptPartBytes)) {
+      waiting_bytes = 0;
+      co_await task.keep(*std::exchange(waiting, std::nullopt));
+    }
     if (part == nullptr) co_return reply.take();
     CW_PROBE("worker.run_came_in_parts");
-    co_await task.keep(std::move(*part));
+    waiting_bytes += bytes;
+    if (waiting) {
+      std::ranges::move(part->rows.batches, std::back_inserter(waiting->rows.batches));
+    } else {
+      waiting = std::move(*part);
+    }
   }
 }
 

@@ -14,7 +14,8 @@
 namespace chunkwise::worker {
 namespace {
 
-constexpr size_t kRunPartBytes = 8 << 20;
+// Such a message stays in the cache while it is encoded, sent and decoded.
+constexpr size_t kRunPartBytes = 192 << 10;
 
 uint64_t processor_nanoseconds() {
   timespec time{};

@@ -139,6 +139,25 @@ TEST(RunDealer, GivesASmallRunCutsThatALargerOneHasToo) {
   }
 }
 
+TEST(RunDealer, SaysWhichPositionsABucketOfOneKeyHas) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    Writer writer(seed % 2 == 0 ? ColumnType::kInt : ColumnType::kStr, seed < 2, seed);
+    const Schema& schema = writer.schema;
+    size_t narrow = 0;
+    for (PackedRows& batch : write_run(writer, 6, 4)) {
+      batch.move_positions(schema, kPosition, 1'000'000);
+      narrow += may_straddle(schema, batch.within.begin) ? 1 : 0;
+      const RecordBatch rows = batch.unpack(schema);
+      for (size_t row = 0; row < rows.size; ++row) {
+        Key key;
+        append_key(key.bytes, schema, rows.view(schema), row);
+        ASSERT_TRUE(batch.within.contains(key)) << seed;
+      }
+    }
+    EXPECT_GE(narrow, 3) << seed;
+  }
+}
+
 TEST(RunDealer, LeavesRowsThatAreFewOrInOrderOrHuge) {
   Writer writer(ColumnType::kInt, /*is_hashed=*/false, 1);
   RunDealer dealer(writer.schema);

@@ -40,6 +40,7 @@ size_t ColumnBuilder::push_words(const Cell* cells, size_t stride, size_t count)
   size_t alike = 0;
   while (alike < count && cells[alike * stride].tag == packed_)
     ++alike;
+  if (alike == 0) return 0;
   flat_.words.resize(flat_.size() + alike);
   int64_t* const words = flat_.words.data() + flat_.size() - alike;
   for (size_t i = 0; i < alike; ++i)

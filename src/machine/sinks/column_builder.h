@@ -35,9 +35,25 @@ class ColumnBuilder {
   void push_text(Kind kind, TextName name, const Read& read) {
     if (form_ != Form::kFlat) return push_value(Value::of_text(kind, std::string(read())));
     if (recent_.empty()) recent_.resize(size_t{1} << kRecentBits);
-    Recent& recent = recent_[name.place * kHashMultiplier >> (64 - kRecentBits)];
-    if (recent.name != name) recent = {name, flat_.add_entry(read())};
-    kind == flat_.kind ? flat_.words.push_back(recent.entry) : push_flat(kind, recent.entry);
+    const int64_t entry = entry_of(name, read);
+    kind == flat_.kind ? flat_.words.push_back(entry) : push_flat(kind, entry);
+  }
+  // As push_words, for texts of the kind that was last pushed. `is_alike` says whether a cell is
+  // one, with its word for a place, and `read` takes that word.
+  template <class IsAlike, class Read>
+  size_t push_texts(Kind kind, uint64_t version, const Cell* cells, size_t stride, size_t count,
+                    const IsAlike& is_alike, const Read& read) {
+    if (form_ != Form::kFlat || flat_.kind != kind || recent_.empty()) return 0;
+    size_t alike = 0;
+    while (alike < count && is_alike(cells[alike * stride]))
+      ++alike;
+    flat_.words.resize(flat_.size() + alike);
+    int64_t* const entries = flat_.words.data() + flat_.size() - alike;
+    for (size_t i = 0; i < alike; ++i) {
+      const auto word = static_cast<uint64_t>(cells[i * stride].word);
+      entries[i] = entry_of({word, version}, [&] { return read(word); });
+    }
+    return alike;
   }
   void forget_texts();
 
@@ -54,6 +70,14 @@ class ColumnBuilder {
 
   // Which of the members below has the rows.
   enum class Form : uint8_t { kFlat, kItems, kValues, kBoxes };
+
+  template <class Read>
+  int64_t entry_of(TextName name, const Read& read) {
+    Recent& recent = recent_[name.place * kHashMultiplier >> (64 - kRecentBits)];
+    if (recent.name != name) [[unlikely]]
+      recent = {name, flat_.add_entry(read())};
+    return recent.entry;
+  }
 
   void push_other(const Machine& machine, Cell cell);
   void push_flat(Kind kind, int64_t word);

@@ -103,7 +103,7 @@ void KeyIndex::commit(uint64_t* entry, uint32_t group) {
 
 void KeyIndex::forget_below(uint32_t group) {
   // Each key that is moved must pay for itself.
-  if (group - first_group_ < std::max(kLeastForgotten, used_.size() / 3)) return;
+  if (group - first_group_ < std::max(kLeastForgotten, used_.size() * 2 / 3)) return;
   CW_PROBE("codegen.keys_forgotten");
   rebuild(state_.mask + 1, first_group_ = group);
 }
@@ -153,7 +153,8 @@ void KeyIndex::clear() {
   // The next stretch is likely to have as many keys as this one.
   if (used_.empty()) return;
   const size_t slots = std::min<size_t>(state_.mask + 1, slots_for(used_.size()));
-  slots < kLeastLargeSlots&& slots == state_.mask + 1 ? free_used() : allocate(slots);
+  if (slots > kLeastLargeSlots || slots <= state_.mask) return allocate(slots);
+  free_used();
 }
 
 }  // namespace chunkwise::codegen

@@ -118,19 +118,35 @@ void NativeSink::flush() {
   for (size_t row = 0; uint64_t& tick : std::span(ticks_).last(count))
     tick = cells[row++ * stride].word;
   for (size_t i = 0; i < columns_.size(); ++i) {
-    for (size_t row = columns_[i].push_words(cells + 1 + i, stride, count); row < count; ++row)
-      push_staged(columns_[i], cells[row * stride + 1 + i]);
+    for (size_t row = 0; row < count;) {
+      row += push_staged(columns_[i], cells + row * stride + 1 + i, stride, count - row);
+    }
   }
 }
 
-inline void NativeSink::push_staged(ColumnBuilder& column, Cell cell) {
-  if (cell.tag != kFieldTag) return column.push_back(machine_, cell);
-  const auto field = static_cast<ColumnIndex>(cell.word >> kFieldCodeBits);
+// Pushes the first cell and those like it that follow, and returns how many that was.
+inline size_t NativeSink::push_staged(ColumnBuilder& column, const Cell* cells, size_t stride,
+                                      size_t count) {
+  if (cells->tag != kFieldTag) {
+    column.push_back(machine_, *cells);
+    return 1 + (count > 1 ? column.push_words(cells + stride, stride, count - 1) : 0);
+  }
+  const auto field = static_cast<ColumnIndex>(cells->word >> kFieldCodeBits);
   const bool is_str = machine_.program().schema.columns[field].type == ColumnType::kStr;
+  const Kind kind = is_str ? Kind::kStr : Kind::kBytes;
   // An atom's name has no version, and a dictionary's is never zero.
-  column.push_text(is_str ? Kind::kStr : Kind::kBytes,
-                   {static_cast<uint64_t>(cell.word), dictionaries_.changes(field)},
-                   [&] { return frame_.columns[field].entry(static_cast<uint32_t>(cell.word)); });
+  const uint64_t version = dictionaries_.changes(field);
+  const auto read = [&](uint64_t word) {
+    return frame_.columns[field].entry(static_cast<uint32_t>(word));
+  };
+  const auto is_alike = [field](Cell cell) {
+    return cell.tag == kFieldTag && static_cast<ColumnIndex>(cell.word >> kFieldCodeBits) == field;
+  };
+  if (const size_t pushed = column.push_texts(kind, version, cells, stride, count, is_alike, read))
+    return pushed;
+  column.push_text(kind, {static_cast<uint64_t>(cells->word), version},
+                   [&] { return read(cells->word); });
+  return 1;
 }
 
 uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
