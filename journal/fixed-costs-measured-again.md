@@ -28,7 +28,7 @@ A node makes about 110 for such a job, but they are not its cost. Of the nodes' 
 The calls that could go (`epoll_ctl`, `ioctl`, the timer and the thread's clock) are 3% together, or 0.1 ms a job. They were left.
 
 Looking at the library's files was another 3%. The kernel now tells of changes (`worker/folder_watch.h`), and an idle node makes about 30 `stat` calls a second in place of 1,700.
-Each file is still looked at once a minute, and every second on a network's file system or if the kernel refuses a watch. An idle node's 17 to 24 ms a second did not visibly change: it is wake-ups, about 160 a second.
+Each file is still looked at once a minute, and every second on a network's file system if the kernel refuses a watch, or if it is mounted by itself. I missed that last case at first, and the tests that mount a zone passed only by the slow look. An idle node's 17 to 24 ms a second did not visibly change: it is wake-ups, about 160 a second.
 
 A node also walks all its kept jobs to tend their copies (`JobBackups::tend_forever`). After some thousands of submitted jobs that was 5% of its time.
 

@@ -1,6 +1,8 @@
 #include "worker/folder_watch.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <sys/inotify.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -39,6 +41,8 @@ uint64_t count_folder_changes() {
   for (std::array<char, 4096> events{}; read(notices(), events.data(), events.size()) > 0;) {
     ++count;
   }
+  static pollfd mounts{open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC), POLLPRI};
+  if (mounts.fd < 0 || poll(&mounts, 1, 0) != 0) ++count;
   return count;
 }
 

@@ -10,7 +10,7 @@ namespace chunkwise::worker {
 // False if its changes could go unheard, as on a network's file system.
 bool watch_folder(const std::filesystem::path& folder);
 
-// It rises once an entry of any watched folder has changed.
+// It rises once an entry of any watched folder has changed, or any mount.
 uint64_t count_folder_changes();
 
 }  // namespace chunkwise::worker

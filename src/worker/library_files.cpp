@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -19,7 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The kernel says nothing of a mount, or of a write through a hard link in another folder.
+// The kernel says nothing of a write through a hard link in another folder.
 constexpr size_t kLooksToSeeAll = 60;
 
 // The others are made on each machine, or come in packages that a machine may lack.
@@ -64,6 +65,13 @@ uint64_t touches_of(const fs::path& path) {
   return checksum({reinterpret_cast<const char*>(facts.data()), sizeof facts});
 }
 
+// A file that is mounted by itself is written to in another folder.
+bool may_be_mounted(const fs::path& path) {
+  struct statx status{};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) != 0 ||
+         ((status.stx_attributes | ~status.stx_attributes_mask) & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 // What the node cannot read, its jobs cannot either. But a shortage says nothing of the file.
 void pass_over(const Error& error) {
   if (error.code() == ErrorCode::kOverloaded) throw error;
@@ -106,7 +114,7 @@ bool LibraryFiles::is_untouched() {
 
 // Each path is noted before it is read, so a change meanwhile shows at the next look.
 void LibraryFiles::note(const fs::path& path) {
-  bool is_heard = heard_folders_.contains(path.parent_path());
+  bool is_heard = heard_folders_.contains(path.parent_path()) && !may_be_mounted(path);
   if (std::error_code error; is_heard && fs::is_symlink(path, error)) {
     is_heard = watch_folder(fs::canonical(path, error).parent_path());
   }
