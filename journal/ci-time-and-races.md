@@ -85,6 +85,8 @@ I suspected that the second frees its 215 blocks of 1 MiB in one turn, but four 
 | count the timer's ticks that the thread gets | **rejected.** On a busy machine, 60 ms of real work got as few as none, and often under 30 ms' worth. It would hide real stalls |
 | look for jumps of the thread's clock | none over 8 ms in 90 s, with or without touching fresh pages |
 
+Running alone did not help. [The cause](bugs/test-7-a-stall-that-was-the-kernel-s.md#memory-that-the-host-had-taken-back) seems to be fresh memory.
+
 ### The schedule
 
 | change | evidence |
@@ -93,3 +95,15 @@ I suspected that the second frees its 215 blocks of 1 MiB in one turn, but four 
 | a cluster's files are removed 16 at a time | the disk discards each file's blocks at once. 600 files took 1.5 and 1.8 s in turn, and 0.17 and 0.21 s so. One test's 8,500 had taken 38 to 55 s |
 | a stage needs only its programs | a failed linter or unit test had hidden the cluster tests |
 | not done: cluster tests beside the sanitized build and tests | those keep all cores busy, and clang-tidy would then have no gap to fill. They also free much memory, which counts as others' stalls |
+
+### A cold run of 52 minutes
+
+With no compiler cache, CI took 3,131 s on 32 cores, against 31.5 minutes with one. The stages that only compute ended at 2,234 s, and clang-tidy at 2,707. Each stage now prints its processor time.
+
+| option | measured | done |
+|---|---|---|
+| a precompiled header of the standard library in the ordinary build | nine files on a busy machine: 241 s became 224 | no |
+| find the dear templates | of 506 s for 24 random files, headers took 218 and the back end 161. No template family took over 17 | nothing to cut |
+| unity builds | not tried. They would save most of the headers' share, but files' own names collide, and every edit would rebuild a group | no |
+| keep clang-tidy's checks out of system headers, by a plugin of 35 lines | four files: 35.7 s became 19.2. It reported the same 12 planted faults, one in a header | yes |
+| under the sanitizers, give each of a check's four ways one size of piece in place of three | a third of the runs. Every case still runs, and the ordinary build and `./dev sanitize` cross all twelve | yes |
