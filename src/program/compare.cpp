@@ -586,6 +586,7 @@ bool same_key(const Value& left, const Value& right, Classes classes) {
     case Kind::kFrozenSet:
       return std::ranges::is_permutation(left.items(), right.items(), same);
     case Kind::kObject: {
+      CW_CHECK(static_cast<size_t>(left.number()) < classes.size());
       const Class& type = classes[left.number()];
       return type.kind == ClassKind::kDataclass &&
              same(fields_of(left, type), fields_of(right, type));

@@ -9,6 +9,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/source/rare_features.h"
 #include "program/operations.h"
 
 namespace chunkwise {
@@ -37,6 +38,11 @@ py::object library_base(py::handle type) {
     if (!is_job_class(base)) return py::reinterpret_borrow<py::object>(base);
   }
   return py::none();
+}
+
+bool has_own_lookup(py::handle type) {
+  const auto missing = find_member(type, "__missing__");
+  return missing && is_job_class(missing->owner);
 }
 
 // The uses of one copy, by the steps that may be given it or its rows.
@@ -120,6 +126,8 @@ class CopyUses {
     };
     switch (step.op) {
       case Op::kMove:
+        // It is inlined only where the subscript is of the instance itself.
+        return !PyDict_Check(real_.ptr()) || !has_own_lookup(py::type::handle_of(real_));
       case Op::kIf:
       case Op::kForEach:
         return true;
@@ -313,7 +321,10 @@ void Lowerer::check_copies() {
     CopyUses uses(result_.lowered, index, container.real);
     // A handler could tell an array's errors from a list's.
     const bool is_dict = PyDict_Check(container.copy.ptr());
-    if ((is_dict || !assumptions_.catches) && uses.are_allowed()) {
+    // An outer loop's iterator would notice that the dict is filled again.
+    const bool fits =
+        is_dict ? !uses.is_changed() || !is_being_iterated(container.real) : !assumptions_.catches;
+    if (fits && uses.are_allowed()) {
       container.is_changed = uses.is_changed();
       uses.check_stores();
     } else {

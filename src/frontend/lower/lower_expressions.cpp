@@ -358,7 +358,9 @@ Operand Lowerer::sequence(const Node& node) {
   if (node.kind == Syntax::kSet) {
     if (!searched && is_folded_set(node)) return folded_set(node, items);
     // Made from a tuple it has the same layout, and pieces know that.
-    if (node.role == "iter")
+    const bool may_be_walked =
+        items.size() > 1 && (user.kind == Syntax::kAssign || user.kind == Syntax::kReturn);
+    if (node.role == "iter" || may_be_walked)
       return emit(Op::kCallLibrary, {Operand::tuple(std::move(items))}, "builtins.set");
     if (!literal || !searched) return emit(Op::kMakeSet, items);
     return Operand::constant(checked(PyFrozenSet_New(constants_of(items).ptr())));

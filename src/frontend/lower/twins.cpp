@@ -6,6 +6,7 @@
 #include "analysis/edit.h"
 #include "base/text.h"
 #include "frontend/interrupt.h"
+#include "program/op_traits.h"
 #include "program/operations.h"
 #include "program/packages.h"
 #include "transform/normalize/package_numbers.h"
@@ -95,9 +96,29 @@ class Twins {
         return fixed_.contains(step.result) && !used.contains(step.result) && (dropped = true);
       });
     }
+    drop_idle_variables();
   }
 
  private:
+  // They would still be sent to the pieces, and keep the loop from being specialised.
+  void drop_idle_variables() {
+    IndexSet used;
+    for (const Function& function : loop_.lowered.program.functions) {
+      for_each_instruction(function.body, [&](const Instruction& step) {
+        if (traits_of(step.op).index == IndexUse::kVariable) used.insert(step.index);
+      });
+    }
+    for (VariableIndex index = 0; index < loop_.lowered.facts.size(); ++index) {
+      VariableFacts& facts = loop_.lowered.facts[index];
+      if (used.contains(index) || !holds_package_value(facts.value) || !facts.shares_with.empty() ||
+          loop_.spots.contains(index)) {
+        continue;
+      }
+      facts = {.value = Value::none()};
+      loop_.places[index] = Place::fixed(py::none());
+    }
+  }
+
   using Change = std::function<void(Instruction&, Builder&)>;
 
   void visit(const Block& block, bool may_be_caught) {

@@ -98,21 +98,58 @@ bool only_looks(const Node& use, int depth, const JobSource& source) {
   return user.kind == Syntax::kCompare || (user.kind == Syntax::kBinOp && depth == 1);
 }
 
-bool is_immutable(py::handle object) {
-  const py::handle type = py::type::handle_of(object);
-  if (PyTuple_CheckExact(object.ptr()) || PyFrozenSet_CheckExact(object.ptr()) ||
-      (PyTuple_Check(object.ptr()) && is_bare_value_class(type))) {
-    return std::all_of(object.begin(), object.end(), is_immutable);
+// Whether it is an enum, a named tuple or a frozen dataclass that runs none of the job's code when
+// an instance is made or operated on. Its other methods and attributes are added to `extras`.
+bool is_value_class(py::handle type, Names& extras) {
+  const JobSource& source = current_run().source;
+  if (!is_job_class(type) || !why_not_plain(type, source).empty() || outline_of(type).is_mutable())
+    return false;
+  Names parts = {"_asdict", "_field_defaults", "_fields", "_make", "_replace"};
+  for (const FieldOfClass& field : fields_of(type)) {
+    if (field.factory || !field.by_name || (field.value && !is_literal(field.value))) return false;
+    parts.insert(field.name);
   }
-  return is_literal(object) || scalar_to_value(object).bound() ||
-         library_name(type) == "re.Pattern" ||
-         (is_job_enum(type) && is_bare_value_class(type) && is_immutable(object.attr("value")));
+  for (const py::handle name : py::getattr(type, "__members__", py::tuple())) {
+    parts.insert(py::str(name));
+  }
+  const auto note = [&](py::handle holder) {
+    for (const auto [key, member] : py::dict(holder.attr("__dict__"))) {
+      const auto name = key.cast<std::string>();
+      const py::object function = py::getattr(member, "__func__", member);
+      const bool is_own_code = PyFunction_Check(function.ptr()) &&
+                               source.definition_of(function.attr("__code__")) != nullptr;
+      const bool is_reserved = name.starts_with('_') && name.ends_with('_');
+      if (is_own_code && is_reserved) return false;
+      if (is_own_code || !(is_reserved || parts.contains(name))) extras.insert(name);
+    }
+    return true;
+  };
+  const py::tuple bases = type.attr("__mro__");
+  const py::list members = members_of_enum(type);
+  return std::all_of(bases.begin(), bases.end(),
+                     [&](py::handle base) { return !is_job_class(base) || note(base); }) &&
+         std::all_of(members.begin(), members.end(), note);
+}
+
+bool is_immutable(py::handle object, Names& extras) {
+  const py::handle type = py::type::handle_of(object);
+  const auto is_fixed = [&](py::handle part) { return is_immutable(part, extras); };
+  if (PyTuple_CheckExact(object.ptr()) || PyFrozenSet_CheckExact(object.ptr()))
+    return std::all_of(object.begin(), object.end(), is_fixed);
+  if (!is_value_class(type, extras)) {
+    return is_literal(object) || scalar_to_value(object).bound() ||
+           library_name(type) == "re.Pattern";
+  }
+  if (is_job_enum(type)) return is_fixed(object.attr("_value_"));
+  return std::ranges::all_of(fields_of(type), [&](const FieldOfClass& field) {
+    return is_fixed(object.attr(field.name.c_str()));
+  });
 }
 
 // How many containers deep it may be changed. None unless each inner one has no other holder.
-std::optional<int> depth_of_table(py::handle object, int most = 4) {
+std::optional<int> depth_of_table(py::handle object, Names& extras, int most = 4) {
   PyObject* const raw = object.ptr();
-  if (is_immutable(object)) return 0;
+  if (is_immutable(object, extras)) return 0;
   const bool is_dict = PyDict_CheckExact(raw);
   if (most == 0 ||
       !(is_dict || PyList_CheckExact(raw) || PySet_CheckExact(raw) || PyTuple_CheckExact(raw)))
@@ -122,8 +159,8 @@ std::optional<int> depth_of_table(py::handle object, int most = 4) {
     const py::handle part = is_dict ? PyDict_GetItem(raw, item.ptr()) : item;
     // The iterator holds an item too.
     const bool is_shared = part.ref_count() > (is_dict ? 1 : 2);
-    const std::optional<int> inner = depth_of_table(part, most - 1);
-    if (!inner || (*inner > 0 && is_shared) || (is_dict && !is_immutable(item)))
+    const std::optional<int> inner = depth_of_table(part, extras, most - 1);
+    if (!inner || (*inner > 0 && is_shared) || (is_dict && !is_immutable(item, extras)))
       return std::nullopt;
     depth = std::max(depth, *inner);
   }
@@ -156,16 +193,16 @@ bool makes_table(const Node& value) {
 
 // Whether `use`, which gives `value`, leads through modules to a constant or to the library's code.
 // Pieces call only those of its functions that are pure, but for the ones that they model.
-bool is_fixed_in_library(const Node& use, const py::object& value) {
+bool is_fixed_in_library(const Node& use, const py::object& value, Names& extras) {
   static const Names impure = {"builtins.print", "builtins.setattr"};
   const std::optional<std::string> name = library_name(value);
   if (!PyModule_Check(value.ptr())) {
-    return is_immutable(value) || is_list_of_names(value) ||
+    return is_immutable(value, extras) || is_list_of_names(value) ||
            (name && is_code(value) && !impure.contains(*name) && !name->starts_with("logging."));
   }
   const Node& user = *use.parent;
   const py::object part = py::getattr(value, user.word("attr").c_str(), py::handle());
-  return name && part && is_fixed_in_library(user, part);
+  return name && part && is_fixed_in_library(user, part, extras);
 }
 
 // Whether it runs at most once in the life of the variable, whose `owner` is null if it is global.
@@ -206,7 +243,12 @@ class Purity {
     const auto is_constant = [](const Node* value) {
       return value == nullptr || value->kind == Syntax::kConstant;
     };
-    return pure && !(catches_ && is_bound_late_) &&
+    const auto is_used = [&](std::string_view name) { return attributes_.contains(name); };
+    constexpr std::array kByName = {"getattr", "attrgetter", "methodcaller",
+                                    "format",  "format_map", "__dict__"};
+    const bool uses_extras = std::ranges::any_of(extras_, is_used) ||
+                             (!extras_.empty() && std::ranges::any_of(kByName, is_used));
+    return pure && !uses_extras && !(catches_ && is_bound_late_) &&
            std::ranges::all_of(function.at("args").list("defaults"), is_constant) &&
            std::ranges::all_of(function.at("args").list("kw_defaults"), is_constant);
   }
@@ -215,13 +257,19 @@ class Purity {
   bool allows(const Node& node, const Node& function, py::handle live) {
     switch (node.kind) {
       case Syntax::kAttribute:
+        attributes_.insert(node.word("attr"));
         return node.word("ctx") == "Load";
       case Syntax::kName: {
         const Node* owner = owner_of(node.word("id"), node.enclosing_scope());
+        if (owner == nullptr &&
+            among(node.word("id"), {"attrgetter", "getattr", "hasattr", "methodcaller", "vars"}))
+          attributes_.insert("getattr");
         return (owner != nullptr && owner->is_inside(function)) ||
                is_fixed(node, owner, value_of_free_name(live, node.word("id"), owner == nullptr),
                         PyFunction_GET_GLOBALS(live.ptr()));
       }
+      case Syntax::kMatchClass:
+        return attributes_.insert("getattr"), true;
       case Syntax::kTry:
       case Syntax::kWith:
         return catches_ = true;
@@ -247,8 +295,8 @@ class Purity {
           (binding->enclosing_scope().kind == Syntax::kModule && !source_.has_word("NameError"));
       is_bound_late_ = is_bound_late_ || !is_ready;
     }
-    if (is_parameter && !is_immutable(value) && !is_code(value)) {
-      return depth_of_table(value) == 1 && is_only_read({name}, owner, 1) &&
+    if (is_parameter && !is_immutable(value, extras_) && !is_code(value)) {
+      return depth_of_table(value, extras_) == 1 && is_only_read({name}, owner, 1) &&
              arguments_.has(*owner, name, value);
     }
     return stays_the_same(use, owner, value, globals);
@@ -281,13 +329,13 @@ class Purity {
       return part && std::ranges::all_of(source_.units(), is_steady) &&
              stays_the_same(user, nullptr, part, inner);
     }
-    if (is_fixed_in_library(use, value) || is_bare_value_class(value)) return true;
+    if (is_fixed_in_library(use, value, extras_) || is_value_class(value, extras_)) return true;
     if (is_code(value)) {
       const bool is_cached =
           library_name(py::type::handle_of(value)) == "functools._lru_cache_wrapper";
       return user.kind != Syntax::kAttribute && of(is_cached ? value.attr("__wrapped__") : value);
     }
-    const std::optional<int> depth = depth_of_table(value);
+    const std::optional<int> depth = depth_of_table(value, extras_);
     if (!depth) return false;
     std::vector<std::string> names = {std::string(last_name(use))};
     if (owner == nullptr && value.ref_count() > 2) names = global_names_of(value, globals);
@@ -320,6 +368,8 @@ class Purity {
   const JobSource& source_;
   const SoleArguments& arguments_;
   std::set<PyObject*> visited_;
+  Names attributes_;  // And other names, that the functions use.
+  Names extras_;      // What the classes of their values have beside fields and members.
   // With both, the cache may hold what a handler gave while a name was unbound.
   bool catches_ = false;
   bool is_bound_late_ = false;
@@ -328,23 +378,8 @@ class Purity {
 }  // namespace
 
 bool is_bare_value_class(py::handle type) {
-  if (!is_job_enum(type) && !(is_job_class(type) && kind_of_class(type) == ClassKind::kNamedTuple))
-    return false;
-  for (const py::handle base : type.attr("__mro__")) {
-    if (!is_job_class(base)) continue;
-    for (const auto [key, member] : py::dict(base.attr("__dict__"))) {
-      const auto name = key.cast<std::string>();
-      const py::object function =
-          py::getattr(member, "fget", py::getattr(member, "__func__", member));
-      const bool is_own_code =
-          PyFunction_Check(function.ptr()) &&
-          current_run().source.definition_of(function.attr("__code__")) != nullptr;
-      const bool is_part =
-          py::getattr(type, is_job_enum(type) ? "__members__" : "_fields").contains(key);
-      if (is_own_code || !(name.starts_with('_') || is_part)) return false;
-    }
-  }
-  return true;
+  Names extras;
+  return is_value_class(type, extras) && extras.empty();
 }
 
 bool is_pure_function(py::handle function, const JobSource& source,

@@ -20,6 +20,18 @@ Kinds families_of(const Term* term) {
   return compound ? ~Kinds{0} : kinds;
 }
 
+bool holds_object_with_methods(const Value& value, std::span<const Class> classes) {
+  return (value.kind() == Kind::kObject && !classes[value.number()].methods.empty()) ||
+         std::ranges::any_of(value.items(), [&](const Value& item) {
+           return holds_object_with_methods(item, classes);
+         });
+}
+
+bool may_be_one_key(const Value& left, const Value& right, std::span<const Class> classes) {
+  return holds_object_with_methods(left, classes) || holds_object_with_methods(right, classes) ||
+         same_key(left, right, classes);
+}
+
 // Whether the term is a list or tuple of all its first part's items.
 bool is_copy(const Term* term) {
   const auto is_none = [](const Term* part) {
@@ -324,8 +336,11 @@ bool Terms::may_be_equal(const Term* parent, const Term* key, const Term* other_
   }
   const Value& left = key->code.constant;
   const Value& right = other_key->code.constant;
-  return same_key(left, right) ||
-         ((object_kinds(parent) & kSequences) != 0 && (left.number() < 0) != (right.number() < 0));
+  // A member of an IntEnum may count from the end too.
+  const bool may_wrap = (left.number() < 0) != (right.number() < 0) ||
+                        left.kind() == Kind::kObject || right.kind() == Kind::kObject;
+  return may_be_one_key(left, right, loop_.program.classes) ||
+         ((object_kinds(parent) & kSequences) != 0 && may_wrap);
 }
 
 std::vector<const Value*> Terms::entry_values(const Term* slot) const {
@@ -341,7 +356,8 @@ std::vector<const Value*> Terms::entry_values(const Term* slot) const {
       const Term* key = slot->form == Form::kItem ? slot->parts[1] : nullptr;
       const bool is_other = key == nullptr ? paired && items[i - 1].text() != slot->code.name
                                            : paired && key->form == Form::kConstant &&
-                                                 !same_key(items[i - 1], key->code.constant);
+                                                 !may_be_one_key(items[i - 1], key->code.constant,
+                                                                 loop_.program.classes);
       if (!is_other) values.push_back(&items[i]);
     }
   }
