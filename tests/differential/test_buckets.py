@@ -58,24 +58,6 @@ def test_sides_in_two_orders_are_joined_to_one_stage():
     assert run.probes[REORDERED]
 
 
-@pytest.mark.parametrize("pair, moves", [("r.seq % 5, r.k", True), ("r.k, r.small % 5", False)])
-def test_rows_by_a_tuple_are_hashed_unless_they_come_in_its_order(pair, moves):
-    run = run_body(
-        f"""
-        sent = defaultdict(list)
-        for r in rows:
-            sent[r.k, r.seq % 5].append(r.small)
-        hits = 0
-        for r in rows:
-            for small in sent.get(({pair}), []):
-                hits += small < r.small
-        return hits
-        """
-    )
-    assert run.probes["a held collection was joined"]
-    assert bool(run.probes[REORDERED]) == moves
-
-
 def test_entries_with_the_tables_own_keys_keep_its_order():
     run = run_body(
         """

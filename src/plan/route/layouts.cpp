@@ -329,8 +329,6 @@ LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
 
 void take_order_of_side(LogRoute& route, const Basis& basis) {
   if (route.is_at_leading_key || !route.beside) return;
-  // Such rows cost far more to order by value than the side costs to copy, which is done once.
-  if (route.format.grouping.by_identity && route.format.schema.is_hashed()) return;
   route.format.schema.columns[0].is_hashed =
       basis.split->facts[*route.beside].held->format.schema.is_hashed();
   share_schema(route);
