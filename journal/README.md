@@ -167,6 +167,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [One-step shuffles, mirrored broadcasts and cheaper rows](shuffles-and-broadcasts.md)
 - [Hash buckets in place of sorted parts](hash-buckets.md)
 - [One deal fewer, and few owners](one-deal-and-few-owners.md)
+- [Pieces deal their own rows](dealing-in-pieces.md)
 
 ## Native code and the Python engine
 
