@@ -15,3 +15,5 @@ At its start a node cannot keep an old one, so it runs with the expired one and 
 A node whose certificate has expired never joins, and no log says why. `init` now refuses over 60 KiB, and the node logs its certificate's end from 30 days before.
 
 **promise-1040** was that every alert rule took the `max` of a metric, which is empty when no scrape succeeds. A rule on `absent` was added.
+Debian's Prometheus then fired five of the nine rules as three nodes were killed in turn, with their waits cut to 2 s and the disk's threshold raised.
+The rules for a lost range, a stopped stream, a failing disk and a certificate were not fired, and no test runs Prometheus.
