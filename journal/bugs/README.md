@@ -85,6 +85,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-923: A node that had not joined gave an empty audit record](wrong-923-an-empty-audit-from-a-starting-node.md)
 - [hang-1030: Rule objects that call rules crashed the driver](hang-1030-rules-that-call-rules.md)
 - [hang-1037: An imported helper brings a large result to the driver](hang-1037-an-imported-helper-gathers-a-result.md)
+- [wrong-1503: Entries that started from one object all got the grand total](wrong-1503-entries-that-start-from-one-object.md)
 - [wrong-1500: A loop over a constant set went in another order](wrong-1500-a-loop-over-a-constant-set.md)
 
 ## A name or value changed as it travelled

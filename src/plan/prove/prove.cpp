@@ -120,13 +120,25 @@ class Prover {
     });
     const bool is_mutable = std::ranges::any_of(
         slot->type.objects, [&](uint32_t id) { return terms_.heap()[id].is_mutable; });
-    if (!fits || !reads_itself ||
+    if (!fits || !reads_itself || may_be_shared(slot) ||
         (is_mutable && terms_.loop().facts[slot->variable()].elements_escape &&
          (terms_.is_held(slot) || !terms_.entry_values(slot).empty()))) {
       return {};
     }
     proof_.replaced.push_back(slot);
     return parts;
+  }
+
+  // Whether another variable may have the slot's object too, as one that entries start from has.
+  bool may_be_shared(const Term* slot) const {
+    const std::vector<IndexSet>& reach = terms_.inference().reach;
+    return std::ranges::any_of(slot->type.objects, [&](uint32_t id) {
+      bool is_shared = false;
+      for (VariableIndex other = 0; other < reach.size(); ++other) {
+        is_shared |= other != slot->variable() && reach[other].contains(id);
+      }
+      return is_shared && terms_.heap()[id].is_mutable;
+    });
   }
 
   std::optional<Vacancy> first_vacancy() const {
