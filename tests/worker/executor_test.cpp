@@ -139,7 +139,7 @@ TEST_F(ExecutorTest, AJobLeavesNoTraceForTheNext) {
         {"random.seed(1)", "random.Random.random(random._inst)", "0.8444218515250481"},
         {"random.seed(1)", "random.random()",
          "Refused: job.py, line 2: a job may not use unseeded randomness; call random.seed(n) or "
-         "use random.Random(n)"}};
+         "use random.Random(n), inside the job"}};
     const std::string imports = "import collections, decimal, json, math, random, statistics; ";
     for (const auto& [change, look, expected] : cases) {
       EXPECT_EQ(co_await run(imports + "return " + look), expected) << look;

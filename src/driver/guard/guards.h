@@ -20,7 +20,7 @@ void reset_guards(py::handle printed = {});
 // These complete "a job may not ...".
 inline constexpr const char* kClock = "read the clock; pass the time as a parameter";
 inline constexpr const char* kRandom =
-    "use unseeded randomness; call random.seed(n) or use random.Random(n)";
+    "use unseeded randomness; call random.seed(n) or use random.Random(n), inside the job";
 inline constexpr const char* kFiles = "use files; pass what it needs as a parameter";
 inline constexpr const char* kProcesses = "start processes or threads";
 inline constexpr const char* kMachine = "look at the machine that it runs on";
