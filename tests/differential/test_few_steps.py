@@ -166,3 +166,25 @@ def test_a_loop_that_keeps_stopping_asks_all_holders_only_twice_before_it_is_pic
         threshold=4000,
     )
     assert probes["a round reached the last key"] <= 8  # Of two rounds each, and the pages.
+
+
+def test_no_round_is_given_up_for_a_hot_keys_calls_by_key():
+    body = """
+        key, known, new = None, set(), 0
+        for t in txns:
+            if t.k != key:
+                key, known = t.k, set()
+            new += t.shop not in known and t.x > 45
+            known.add(t.shop)
+        out = new"""
+    probes = probes_of(body)
+    assert probes["optimisation.split_hot_keys"] and not probes.get("a log did not fit")
+
+
+def test_a_set_is_not_put_in_order_for_counts_that_are_only_ranked():
+    body = """
+        pairs = {(t.k, t.shop) for t in txns if t.ts < 3000}
+        visits = Counter(shop for _, shop in pairs)
+        out = sorted(visits.items(), key=lambda item: (-item[1], item[0]))[:5]"""
+    probes = probes_of(body)
+    assert probes["driver.loop_in_any_order"] and not probes.get("driver.order_was_needed")
