@@ -17,6 +17,9 @@ namespace {
 // For each entry of Holding::threshold.
 constexpr uint64_t kRecordsOfWorkerPerEntry = 40;
 constexpr uint64_t kMostWorkers = 256;
+// A flight ends once it has allocated this much, since the driver has no worker to lose.
+constexpr uint64_t kMostBytes = 2 << 20;
+constexpr uint64_t kStep = 512;  // Records between two looks at that.
 constexpr uint64_t kLeastCalls = 16;
 constexpr double kSurelyTooMany = 1.5;
 // Beside such a sink, as one that might cost the round has little to lose.
@@ -31,6 +34,14 @@ class NoLibrary final : public Library {
   std::string last_raised() const override { return {}; }
   Value decimal_context() const override { return current_decimal_context(); }
 };
+
+uint64_t bytes_in(const Costs& costs) {
+  uint64_t bytes = 0;
+  for (const LineCost& line : costs.lines) {
+    bytes += line.allocated_bytes;
+  }
+  return bytes;
+}
 
 Captures captures_of(const Program& program, SinkIndex sink, std::span<const Pilot::Flight> parts) {
   GroupIndex index(program.sinks[sink].keys, program.classes);
@@ -109,13 +120,22 @@ std::optional<Pilot::Flight> Pilot::fly_over_all() {
 
 std::optional<Pilot::Flight> Pilot::fly(std::span<const ColumnBatch> parts) try {
   Engine* const engine = engines_ ? engines_->native.get() : nullptr;
+  // Gives the records that it has run, and whether the engine could not run the next.
   const auto run = [&](uint64_t most) {
     uint64_t records = 0;
+    Costs costs;
+    NativeCode::add_costs(*engine, costs);
+    costs = {};
     for (const ColumnBatch& part : parts) {
-      const size_t wanted = std::min<uint64_t>(part.size, most - records);
-      const size_t reached = wanted > 0 ? engine->run(part, 0, wanted) : 0;
-      records += reached;
-      if (reached < part.size) return std::pair(records, reached < wanted);
+      for (size_t row = 0; row < part.size;) {
+        if (records == most || bytes_in(costs) > kMostBytes) return std::pair(records, false);
+        // Steps start small, as a record may make much.
+        const size_t end = row + std::min({part.size - row, most - records, records + 1, kStep});
+        const size_t reached = engine->run(part, row, end);
+        records += reached - std::exchange(row, reached);
+        if (reached < end) return std::pair(records, true);
+        NativeCode::add_costs(*engine, costs);
+      }
     }
     return std::pair(records, false);
   };

@@ -13,6 +13,10 @@ class Pilot {
     uint64_t records = 0;
   };
 
+  // A driver with less has none to spare for a guess.
+  static constexpr uint64_t kLeastDriverBytes = 128 << 20;
+  static inline bool has_room = true;
+
   // `rounds` must outlive this.
   Pilot(const Rounds& rounds, Knowledge& knowledge);
   ~Pilot();
@@ -26,7 +30,7 @@ class Pilot {
  private:
   struct Engines;
 
-  // It ends before the first record that native code cannot run.
+  // It ends before the first record that native code cannot run, or when it has used its memory.
   std::optional<Flight> fly(std::span<const ColumnBatch> parts);
 
   const Rounds& rounds_;
