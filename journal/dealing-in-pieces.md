@@ -71,6 +71,9 @@ The nodes' own `Dealer` stays. It is the second level, for batches that straddle
 | a bucket of one key gives its positions; messages of 192 kB from workers; no thread for a wave that is only passed on; identities and texts a column at a time; words by value are grouped as hashes are | not measured apart. The nodes' ns in `reach_by_country` fell to 32 only with these |
 | a sink's index lists its used slots | nothing, at first: the cost was moving the keys that stay. It now forgets only when two thirds can go. Not measured apart |
 
+**It costs bytes.** In the simulator, with 50,000 rows of three ints from each node, dealt rows take 10% more bytes on 24 nodes, and 12% more on 200. Messages are the same within 2%. Probably a bucket's positions lie
+further apart, and there are more batches. At 7 ns a byte between machines, that is about 5 ns a row for each hop. The other tests of `ExchangeAtScale` write undealt runs.
+
 ## What failed, and wrong guesses
 
 - **Wrong guess: that the nodes' deal would vanish.** Most of it moved. The room for 256 buckets is 1 MB for four columns and 1.8 MB for seven, beside a second-level cache of 1 MB. Scattering seven columns costs 20 ns. Fewer buckets would move those misses to the reader.
@@ -88,5 +91,5 @@ The profile is flat again, and follows the bytes of a row. In order of the likel
 5. **Copies.** A packed byte is still copied about a dozen times. An owner could write a part straight from its batches, and a decoded batch could share its message's memory. The fresh pages of a part cost 6 to 24 ns a row.
 6. **A bucket of a few keys with folds** is still read twice, since folding loses its positions.
 
-Not tried: sending rows while the scan runs; a plain form against the packed one; one entry for all state at a key; ten times the records. The simulated runs at scale (`ExchangeAtScale`) still write undealt runs, so their counts of messages and bytes are not those of dealt ones.
+Not tried: sending rows while the scan runs; a plain form against the packed one; one entry for all state at a key; ten times the records.
 `Source::places` and `rows/rename.h` have had no user since sieves went.

@@ -2,7 +2,7 @@
 #include <ranges>
 
 #include "exchange/space.h"
-#include "jobs/job_cluster.h"
+#include "jobs/regrouping.h"
 #include "jobs/view_source.h"
 
 namespace chunkwise {
@@ -176,6 +176,7 @@ class LargeCluster {
   }
 
   JobCluster cluster;
+  bool deals = false;  // Pieces deal their rows to buckets.
 
  private:
   static constexpr uint64_t kRecordsPerNode = 20;
@@ -215,7 +216,7 @@ class LargeCluster {
       rows.columns[2].append(static_cast<int64_t>(random.below(1 << 20)));
     }
     if (rows.size > 0) {
-      result.runs.push_back(RunRows::of(schema_, rows));
+      result.runs.push_back(deals ? dealt_run(schema_, rows) : RunRows::of(schema_, rows));
       result.partial.body = encode(result.runs.back().describe(task.first_run));
     }
     result.nanoseconds = Duration(1ms).count() * result.partial.records;
@@ -286,6 +287,20 @@ void expect_few_large_messages(size_t nodes) {
 
 TEST(ExchangeAtScale, TwoHundredNodesSendFewLargeMessages) {
   expect_few_large_messages(200);
+}
+
+TEST(ExchangeAtScale, RowsThatPiecesHaveDealtTakeFewMoreBytesOrMessages) {
+  for (const size_t nodes : {24, 200}) {
+    const auto shuffle = [&](bool deals) {
+      LargeCluster cluster(nodes);
+      cluster.deals = deals;
+      return cluster.shuffle(50'000);
+    };
+    const Counts plain = shuffle(false);
+    const Counts dealt = shuffle(true);
+    EXPECT_LT(dealt.bytes, plain.bytes * 115 / 100) << nodes;
+    EXPECT_LT(dealt.messages, plain.messages * 11 / 10) << nodes;
+  }
 }
 
 void expect_no_busy_node(size_t nodes, uint32_t cell_size) {

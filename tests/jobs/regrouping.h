@@ -13,6 +13,16 @@
 
 namespace chunkwise {
 
+// As a piece writes them.
+inline RunRows dealt_run(const Schema& schema, RecordBatch& rows) {
+  RunRows run{schema};
+  append_sketches(run.hashes, schema, rows);
+  rows::RunDealer dealer(run.schema);
+  if (!dealer.add(rows, /*are_last=*/false, run.batches)) return RunRows::of(schema, rows);
+  dealer.finish(run.batches);
+  return run;
+}
+
 class Regrouping {
  public:
   static constexpr int64_t kAccounts = 1200;
@@ -125,15 +135,6 @@ class Regrouping {
     return field.index() == 0 ? 0 : std::get<int64_t>(field);
   }
 
-  static RunRows dealt(const Schema& schema, RecordBatch& rows) {
-    RunRows run{schema};
-    append_sketches(run.hashes, schema, rows);
-    rows::RunDealer dealer(run.schema);
-    if (!dealer.add(rows, /*are_last=*/false, run.batches)) return RunRows::of(schema, rows);
-    dealer.finish(run.batches);
-    return run;
-  }
-
   Task<PieceResult> run_piece(Env& env, PieceTask task) {
     const PieceCode& code = task.round->code;
     const Schema schema = code.program == "count" ? counts_schema() : records_schema();
@@ -170,7 +171,7 @@ class Regrouping {
     }
     if (rows.size > 0) {
       const auto ends = rows::ends_if_sorted(schema, rows.view(schema));
-      result.runs.push_back(deals && !ends ? dealt(schema, rows)
+      result.runs.push_back(deals && !ends ? dealt_run(schema, rows)
                                            : RunRows::of(schema, rows, ends.has_value()));
       said.run = result.runs.back().describe(task.first_run);
       said.run->ends = ends;
