@@ -68,6 +68,8 @@ I first flew it from 32 times `hold_above` records, and now from 512 times, whic
 
 I first joined sibling logs one at a time, and planned the stage again for each. A test with 270 dicts then took minutes. They are now planned once, eight at a time.
 
+A pilot first had no bound on its memory, and 16,384 values of 2,000 bytes ended a driver that had 64 MiB. A flight now ends after 2 MB.
+
 A wrong "large" is dearer than I thought. On a table with just as many accounts as the limit, `account_pagerank` went from 14 steps to 28.
 
 ## The shape of the planner
@@ -101,3 +103,5 @@ No wide or team job used a sieve. Three heavy ones did, and their workers take n
 6. **Local keys** still take a scan of their own. The pass in place could emit the pairs itself, and be thrown away if a key is shared.
 7. A node could remember which programs ran without a void round, and give those no sample. Small clusters could then have pilots too.
 8. `needs_relay` takes four rounds of one piece, which a pilot could run.
+
+Two things were left because they change headers that everything includes. `Source::places` and `rows/rename` served only sieves, and are dead. A sample is asked for by a combination of fields (`base/sample_page.h`), and should have one of its own.

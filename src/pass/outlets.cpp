@@ -151,7 +151,7 @@ bool Outlets::is_of_hot_key(const Log& log) const {
 void Outlets::foresee(const Rounds& rounds) {
   const auto is_open = [](const SinkOptions& options) { return options.all_records > 0; };
   if (std::exchange(is_foreseen_, true) || &source_ != context_.holding.job ||
-      context_.holding.hot_keys_around > 0 || !Pilot::has_room ||
+      context_.holding.hot_keys_around > 0 ||
       source_.rough_size() / kThresholdsWorthAPilot < Holding::threshold ||
       std::ranges::none_of(rounds.arguments().inputs.sinks, is_open) || !CW_OPTIMISE("pilots")) {
     return;

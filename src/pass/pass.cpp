@@ -213,6 +213,11 @@ PassFailed current_failure(bool may_regroup) {
   }
 }
 
+bool may_write_rows(const Plan& plan) {
+  return !plan.logs.empty() || !plan.prefetches.empty() ||
+         (plan.fallback && may_write_rows(*plan.fallback));
+}
+
 // What is kept in the cluster is given up before any fold is.
 void try_cheaper_remedy(PassFailed& failure, const PassContext& context) {
   if (failure.spoiled || failure.remedy != PassFailed::Remedy::kMoreCaution) return;
@@ -243,7 +248,7 @@ Tried<PassResult> run_pass(const Plan& plan, const Strategy& strategy, const Key
   Ending outcome;
   std::optional<PassFailed> failure;
   // Said beforehand, since a driver that is found too large in a pass ends on the spot.
-  const bool earns_pages = context.may_regroup && !(best.logs.empty() && best.prefetches.empty());
+  const bool earns_pages = context.may_regroup && may_write_rows(best);
   if (earns_pages && wish_for_pages) wish_for_pages(true);
   try {
     outcome = pass.run(strategy, keys);

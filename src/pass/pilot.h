@@ -13,10 +13,6 @@ class Pilot {
     uint64_t records = 0;
   };
 
-  // A driver with less has none to spare for a guess.
-  static constexpr uint64_t kLeastDriverBytes = 128 << 20;
-  static inline bool has_room = true;
-
   // `rounds` must outlive this.
   Pilot(const Rounds& rounds, Knowledge& knowledge);
   ~Pilot();
