@@ -78,7 +78,7 @@ further apart, and there are more batches. At 7 ns a byte between machines, that
 
 - **Wrong guess: that the nodes' deal would vanish.** Most of it moved. The room for 256 buckets is 1 MB for four columns and 1.8 MB for seven, beside a second-level cache of 1 MB. Scattering seven columns costs 20 ns. Fewer buckets would move those misses to the reader.
 - **Hashing rows by a tuple, and copying their side** (the commit "Try hashing rows by a tuple whose side is in the order of its values"). `round_trips` took 593 and 730 with it, and 685 and 664 without. Two of the benchmarks' plans gained two steps each and moved 29 and 40% more rows.
-- **Wrong guess: that the round which is given up matters for processor time.** It read 8,000 to 170,000 records of 7.5 million. The pilot now saves most such rounds. A table that outgrows its limit is still not flushed as rows.
+- **Wrong guess: that the round which is given up matters for processor time.** It read 8,000 to 170,000 records of 7.5 million. The pilot saves most such rounds, but now only from about 16 million records. It still flew when the table above was measured. A table that outgrows its limit is still not flushed as rows.
 
 ## What comes next
 
