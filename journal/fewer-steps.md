@@ -87,7 +87,7 @@ A wrong "large" is dearer than I thought. On a table with just as many accounts 
 
 ## Switches
 
-There are 86, from 174. I made 33 plain code, where the journal or the design review had a gain and there was no rival; I did not time them again. The rest of those that went were of native code and the specialiser.
+There are 86, from 174. I made 33 plain code that had no rival. **I did not time them,** and for about half I found no figure under their names in the journal. The rest of those that went were of native code and the specialiser.
 Three policies of scheduling keep theirs, since only many machines can judge them. The differential tests already turned a random subset off.
 
 **Sieves are gone** (last in 6958e605's parent). Without them the fixed mix's `account_rank` takes 52 to 54 ms of workers against 43, and 4 steps against 6, on 2.5 million records. Its wait was the same, about 110 ms.
