@@ -97,6 +97,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [The fixed costs of a job](fixed-costs.md)
 - [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
 - [Large parameters, results and saves](in-and-out.md)
+- [Saves by the nodes that have the rows](saves-by-the-nodes.md)
 - [Why a lone job left the cores idle](lone-jobs.md)
 
 ## Jobs: scheduling, memory and faults
@@ -135,6 +136,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 ## The splitter: large collections
 
+- [One flow for all of a job's modules](one-flow.md)
 - [A trial and a design for lazy collections](lazy-collections.md)
 - [Views: not building the adjacency dict](views.md)
 - [Graph work that the driver was still doing](graph-work.md)

@@ -59,6 +59,24 @@ std::string describe_driver(std::span<const PassReceipt> passes, uint64_t nanose
 
 }  // namespace
 
+void own_up_to_driver(std::span<PassReceipt> passes, uint64_t driver_nanoseconds) {
+  // With less, the driver's time is that of importing packages.
+  constexpr uint64_t kManyRecords = 1'000'000;
+  constexpr uint64_t kLong = 1'000'000'000;
+  const auto largest = std::ranges::max_element(passes, {}, &PassReceipt::records);
+  uint64_t pieces = 0;
+  for (const PassReceipt& pass : passes) {
+    if (pass.mode != "parallel" && pass.records >= largest->records / 2) return;
+    pieces += pass.statistics.costs.nanoseconds;
+  }
+  if (passes.empty() || largest->records < kManyRecords ||
+      driver_nanoseconds < std::max(kLong, pieces))
+    return;
+  largest->mode = "partly";
+  largest->reason = fmt::format("the job's driver worked alone for {}, and all its pieces for {}",
+                                seconds(driver_nanoseconds), seconds(pieces));
+}
+
 std::vector<SerialPart> find_serial_parts(std::span<const PassReceipt> passes,
                                           uint64_t driver_nanoseconds) {
   std::vector<SerialPart> parts;

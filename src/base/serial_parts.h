@@ -16,4 +16,8 @@ struct SerialPart {
 std::vector<SerialPart> find_serial_parts(std::span<const PassReceipt> passes,
                                           uint64_t driver_nanoseconds);
 
+// If the driver took longer than all pieces together, no job is parallel. Its largest pass then
+// says so, unless one has already.
+void own_up_to_driver(std::span<PassReceipt> passes, uint64_t driver_nanoseconds);
+
 }  // namespace chunkwise

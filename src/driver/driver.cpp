@@ -195,6 +195,15 @@ class Job {
     const SetOrder order = request_.save_as                  ? SetOrder::kAny
                            : format == ResultFormat::kPickle ? SetOrder::kAsTheyCame
                                                              : SetOrder::kOwn;
+    // A lazy result would need the table after the job has ended.
+    const bool is_iterator = PyIter_Check(value.ptr()) != 0;
+    if (is_iterator || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
+      const py::object gather = Models::get().helper("to_list");
+      const Scoped held(current_run().holding, is_iterator
+                                                   ? HoldingCall::of(gather, py::str("the result"))
+                                                   : HoldingCall());
+      value = gather(value);
+    }
     std::optional<ResultEntries> entries = ResultEntries::of(value, order);
     const bool stays_held =
         entries && entries->held && (request_.save_as || can_stream(*entries, format));
@@ -204,11 +213,7 @@ class Job {
         StandIn::of(value)->fill("its order in the job's result", kSortInstead);
       }
       value = real_object(value, "the job's result");
-      if (PyIter_Check(value.ptr()) == 0) fill_all_within(value, "the job's result");
-      // A lazy result would need the table after the job has ended.
-      if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
-        value = Models::get().helper("to_list")(value);
-      }
+      fill_all_within(value, "the job's result");
       entries = ResultEntries::of(value);
     }
     current_run().assumptions.settle();

@@ -54,24 +54,13 @@ ConflictCheck::ConflictCheck(Context& context, JobService& jobs, ReadPoint read)
       checked_(std::move(read)),
       memory_(context.env.memory().charge(0)) {}
 
-Task<RecordBatch> ConflictCheck::add(RecordBatch page) {
-  const uint64_t bytes = page.byte_size();
-  auto [records, keys] = co_await offload_if_large(
-      context_.env, bytes,
-      [schema = checked_.table.schema, page = std::move(page), keys = keys_,
-       hashes = hashes_]() mutable {
-        for_each_key(schema, page.view(schema), [&](size_t /*row*/, const Key& key) {
-          hashes->push_back(checksum(key.bytes));
-          if (!keys) keys = {key, key.successor()};
-          if (key < keys->begin) keys->begin = key;
-          if (key >= *keys->end) keys->end = key.successor();
-        });
-        return std::pair(std::move(page), std::move(keys));
-      },
-      Haste::kJob);
-  keys_ = std::move(keys);
+void ConflictCheck::add(const PageKeys& page) {
+  if (!page.ends) return;
+  const KeyInterval own{page.ends->first, page.ends->second.successor()};
+  keys_ =
+      keys_ ? KeyInterval{std::min(keys_->begin, own.begin), std::max(keys_->end, own.end)} : own;
+  hashes_->insert(hashes_->end(), page.hashes.begin(), page.hashes.end());
   memory_.resize(hashes_->size() * sizeof(uint64_t));
-  co_return std::move(records);
 }
 
 Task<> ConflictCheck::commit(LoadId load, CheckedCommit commit) {

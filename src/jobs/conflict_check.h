@@ -3,6 +3,7 @@
 // only by a new value in certain columns. For the node's thread only.
 #pragma once
 
+#include "base/key_hashes.h"
 #include "jobs/context.h"
 #include "jobs/held_commit.h"
 #include "jobs/table_changes.h"
@@ -14,8 +15,8 @@ class ConflictCheck {
   // `read` is the load's table, at the snapshot that its records were made from.
   ConflictCheck(Context& context, JobService& jobs, ReadPoint read);
 
-  // Notes the keys of a page, at eight bytes each, and gives the page back.
-  Task<RecordBatch> add(RecordBatch page);
+  // Notes the keys of a page, at eight bytes each.
+  void add(const PageKeys& page);
   // From now on only a record that has another value in one of these columns counts as changed.
   void watch_only(std::vector<ColumnIndex> columns) { watched_ = std::move(columns); }
   // For a load with at least one key, once all are staged. Throws kInvalidInput, naming a key that

@@ -5,10 +5,12 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "base/serial_parts.h"
 #include "cluster/state/state.h"
 #include "jobs/checkpoint/drivers.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
+#include "jobs/row_staging.h"
 #include "jobs/scheduling/admission.h"
 #include "jobs/scheduling/load_shedder.h"
 
@@ -350,6 +352,7 @@ struct JobService::Parts {
   jobs::Spans spans;
   jobs::HolderRole holder{context};
   jobs::HeadRole head{context, holder};
+  jobs::RowStager stager{context};
   TaskGroup janitor;
 };
 
@@ -426,8 +429,8 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
 
 Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest request) {
   jobs::ResultTaker result(parts_->context, parts_->janitor, point, user, request);
-  point.take_part = [&result](ResultPart part) { return result.take(std::move(part)); };
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, user);
+  reader.set_taker([&](ResultPart part) { return result.take(std::move(part), &reader.space()); });
   JobReport report;
   Task<JobOutcome> work = parts_->drive(*this, point, user, request, reader, result, report);
   if (point.cancelled) work = unless_cancelled(std::move(work), *point.cancelled);
@@ -436,6 +439,7 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
     report.outcome = std::move(**outcome);
     report.outcome.driver_nanoseconds =
         reader.close_driver_account(report.outcome.driver_nanoseconds);
+    own_up_to_driver(report.outcome.passes, report.outcome.driver_nanoseconds);
   } else {
     report.sampled_costs = reader.costs_so_far();
     report.last_loop = reader.last_loop();

@@ -72,6 +72,8 @@ class Reader final : public JobLink {
   uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
 
+  void set_taker(std::function<Task<>(ResultPart)> take) { point_.take_part = std::move(take); }
+
   // For a job that has run out of memory. False if there is nothing more to try.
   bool be_thriftier(std::string shortage);
   // Why it last had to be; empty if it never had.

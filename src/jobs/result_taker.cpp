@@ -1,7 +1,10 @@
 #include "jobs/result_taker.h"
 
 #include "base/probe.h"
+#include "ingest/offload.h"
 #include "jobs/placeholder.h"
+#include "jobs/row_staging.h"
+#include "jobs/saved_digest.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -117,6 +120,7 @@ Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
   if (is_placeholder(point.table) && !is_update) co_return;
   save_as.existing = point.table.schema;
   table_ = point.table.id;
+  schema_ = point.table.schema;
   existing_ = std::move(point);
   jobs_ = &jobs;
   if (is_update) {
@@ -143,18 +147,16 @@ Task<> ResultTaker::find_snapshot_to_check() {
   is_fenced_from_loads_ = false;
 }
 
-Task<> ResultTaker::take(ResultPart part) {
+Task<> ResultTaker::take(ResultPart part, exchange::Space* space) {
   if (part.first && has_entries_) CW_PROBE("jobs.result_begun_again");
   has_entries_ = part.entries > 0 || (has_entries_ && !part.first);
   if (part.entries > 0) CW_PROBE("jobs.result_part");
-  if (save_as_ && !part.schema.columns.empty()) {
-    if (pass_on_) co_await pass_on_(part);  // For the audit record.
-    co_return co_await stage(std::move(part));
-  }
+  // What is saved is passed on as its digest, for the audit record.
+  if (save_as_ && !part.schema.columns.empty()) co_await stage(part, space);
   if (pass_on_) co_await pass_on_(std::move(part));
 }
 
-Task<> ResultTaker::stage(ResultPart part) {
+Task<> ResultTaker::stage(ResultPart& part, exchange::Space* space) {
   const auto waiting = progress_->wait_for_log();
   // A run that was given up has no say in the columns.
   if (part.first) {
@@ -164,14 +166,49 @@ Task<> ResultTaker::stage(ResultPart part) {
   if (!table_) {
     draft_ = DraftId{context_.env.random().nonzero()};
     const TableInfo table = co_await context_.store.client().create_table(
-        save_as_->table, std::move(part.schema), deadline_, {}, change_.user, draft_);
+        save_as_->table, part.schema, deadline_, {}, change_.user, draft_);
     table_ = table.id;
+    schema_ = table.schema;
     CW_PROBE("jobs.draft_made");
   }
   if (!load_) co_await begin_load();
   change_.note = part.total_entries;
-  co_await stage_page(std::move(part.records),
-                      save_as_->mode == SaveMode::kUpdate ? WriteKind::kUpdate : WriteKind::kPut);
+  const WriteKind kind = save_as_->mode == SaveMode::kUpdate ? WriteKind::kUpdate : WriteKind::kPut;
+  if (part.rows && space != nullptr) {
+    part.digest = co_await stage_rows(part, *space, kind);
+  } else {
+    part.digest = co_await stage_page(std::exchange(part.records, {}), kind);
+  }
+}
+
+Task<RecordsDigest> ResultTaker::stage_rows(const ResultPart& part, exchange::Space& space,
+                                            WriteKind kind) {
+  RowSaver saver(context_, space, *part.rows, deadline_);
+  co_await saver.survey(schema_);
+  LoadTarget target{load_,
+                    table_,
+                    schema_,
+                    context_.view.epoch(),
+                    kind,
+                    change_.user,
+                    {snapshot_.epoch, read_},
+                    conflicts_.has_value()};
+  if (std::vector<Key> cuts = saver.cuts(schema_); draft_ && !cuts.empty() && pages_ == 0) {
+    // Without them the load is only slower.
+    auto cut =
+        co_await attempt(context_.store.client().presplit(table_, std::move(cuts), deadline_));
+    if (cut) target.layout = *cut;
+  }
+  for (const ColumnIndex column : part.rows->places) {
+    staged_columns_.set(column);
+  }
+  co_await saver.stage(target, pages_, [&](const PageKeys& keys) {
+    if (conflicts_) conflicts_->add(keys);
+  });
+  change_.note = saver.rows();
+  if (const uint64_t repeats = saver.repeats())
+    throw cannot_save(*save_as_, keys_repeat(repeats, saver.rows(), schema_));
+  co_return saver.digest();
 }
 
 Task<> ResultTaker::begin_load() {
@@ -198,15 +235,26 @@ Task<> ResultTaker::begin_load() {
   }
 }
 
-Task<> ResultTaker::stage_page(RecordBatch records, WriteKind kind) {
-  if (records.size == 0) co_return;
+Task<RecordsDigest> ResultTaker::stage_page(RecordBatch records, WriteKind kind) {
+  if (records.size == 0) co_return {};
   for (const ColumnData& column : records.columns) {
     if (column.index < kMaxColumns) staged_columns_.set(column.index);
   }
-  if (conflicts_) records = co_await conflicts_->add(std::move(records));
-  stages_.add(context_.store.stage_load(load_, table_, pages_++, std::move(records), deadline_,
-                                        kind, change_.user, {}, {snapshot_.epoch, read_}));
+  const uint64_t bytes = records.byte_size();
+  auto look = [schema = schema_, kind, checks = conflicts_.has_value(),
+               page = std::move(records)]() mutable {
+    const RecordsDigest digest =
+        kind == WriteKind::kDelete ? RecordsDigest() : digest_records(schema, page);
+    PageKeys keys = checks ? PageKeys::of(schema, page, true) : PageKeys();
+    return std::tuple(std::move(page), digest, std::move(keys));
+  };
+  auto [page, digest, keys] =
+      co_await offload_if_large(context_.env, bytes, std::move(look), Haste::kJob);
+  if (conflicts_) conflicts_->add(keys);
+  stages_.add(context_.store.stage_load(load_, table_, pages_++, std::move(page), deadline_, kind,
+                                        change_.user, {}, {snapshot_.epoch, read_}));
   co_await await_stages(kPagesInFlight - 1);
+  co_return digest;
 }
 
 std::optional<Error> ResultTaker::obstacle() const {

@@ -26,7 +26,8 @@ class ResultTaker {
   // Finds out whether the records go into a table that exists, and tells `save_as`. Throws kDenied,
   // or kInvalidInput if the result could not be saved whatever it turns out to be.
   Task<> find_existing(JobService& jobs, SaveAs& save_as);
-  Task<> take(ResultPart part);
+  // `space` has any rows that the part names.
+  Task<> take(ResultPart part, exchange::Space* space = nullptr);
   // Commits what is to be saved.
   Task<> finish(const JobOutcome& outcome, const ColumnsRead& read);
   // Makes `outcome` true of all attempts so far: a failure then means that none will ever save
@@ -43,8 +44,9 @@ class ResultTaker {
   Task<> find_snapshot_to_check();
   void narrow_check_to(ColumnSet read);
   Task<> begin_load();
-  Task<> stage(ResultPart part);
-  Task<> stage_page(RecordBatch records, WriteKind kind);
+  Task<> stage(ResultPart& part, exchange::Space* space);
+  Task<RecordsDigest> stage_rows(const ResultPart& part, exchange::Space& space, WriteKind kind);
+  Task<RecordsDigest> stage_page(RecordBatch records, WriteKind kind);
   Task<> await_stages(size_t most_left);
 
   Context& context_;
@@ -69,6 +71,7 @@ class ResultTaker {
   std::optional<ConflictCheck> conflicts_;
   DraftId draft_;
   TableId table_;  // That the load is for.
+  Schema schema_;  // Its own.
   LoadId load_;
   uint64_t pages_ = 0;
   ColumnSet staged_columns_;

@@ -32,13 +32,16 @@ std::vector<LocalPart> open_scratch(Context& context, const Order& order) {
   return parts;
 }
 
+uint64_t row_bytes_of(const Block& block) {
+  return std::max(block.plain_bytes, block.records * mean_text_bytes(block));
+}
+
 double mean_record_bytes(std::span<const LocalPart> parts) {
   uint64_t bytes = 0;
   double records = 1;
   for (const LocalPart& part : parts) {
     for (const Block& block : part.view.layers.front().segment->blocks()) {
-      // A block stores a repeated text once, but each row that is written has its own.
-      bytes += std::max(block.plain_bytes, block.records * mean_text_bytes(block));
+      bytes += row_bytes_of(block);
       records += scratch_cost_of(block);
     }
   }

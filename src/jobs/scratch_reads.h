@@ -10,6 +10,9 @@ namespace chunkwise::jobs {
 // The order's keys of its scratch table, in key order.
 std::vector<LocalPart> open_scratch(Context& context, const Order& order);
 
+// A block stores a repeated text once, but each row that is written has its own.
+uint64_t row_bytes_of(const Block& block);
+
 // Of such parts. A loop over a scratch table mostly writes its rows again.
 double mean_record_bytes(std::span<const LocalPart> parts);
 

@@ -33,7 +33,7 @@ def canonical(value, seen=None):
     ):
         return "Record", inner(attributes(value).items())
     is_container = isinstance(value, (list, set, dict, collections.deque))
-    if not is_container and type(value).__module__ != "job":
+    if not is_container and type(value).__module__.partition("_")[0] != "job":
         return kind, repr(value)
     if not getattr(getattr(value, "__dataclass_params__", None), "frozen", False):
         if id(value) in seen:

@@ -1,7 +1,11 @@
 """Large collections stay in the cluster on their way through shared code, wherever that lives."""
 
+import harness
 import moved
 import pytest
+import random_classes
+import random_mixes
+import tables
 
 SHARED = """
 import functools, json, statistics
@@ -45,7 +49,23 @@ class Index(Base):
     def of(cls, txns): return cls(amounts(txns), "all")
     @staticmethod
     def size(d): return len(d)
+    def __iter__(self): return iter(self._rows)
     def __call__(self, other): return heavy(other) + len(self)
+class Data:
+    def __init__(self, source): self.source, self.parts = source, {}
+    def __iter__(self):
+        for t in self.source:
+            if t.seq % 3: yield t
+    def keep(self, name, part): self.parts[name] = part
+    @functools.cached_property
+    def sums(self): return amounts(self.source)
+@dataclass
+class Sum:
+    n: int = 0
+def sums(txns):
+    d = defaultdict(Sum)
+    for t in txns: d[t.seq % 90].n += t.k
+    return d
 def tally(counts, txns):
     for t in txns: counts[t.seq % 90] += 1
 STEPS = {"double": doubled, "same": lambda d: d}
@@ -66,6 +86,7 @@ def fills(run):
         "return heavy(amounts(txns))",
         "return heavy(floor=3, d=amounts(txns))",
         "return amounts(txns)",
+        "p = Profile(sums(txns)); return sum(p.sums[t.seq].n > 3 for t in txns), len(p.sums)",
         "d, xs = both(txns); return heavy(d), sum(xs)",
         "found = both(txns); return heavy(found[0]), sum(found[1]), len(found)",
         "found = {'d': amounts(txns), 'n': 3}; return heavy(found['d'], found['n'])",
@@ -81,6 +102,15 @@ def fills(run):
         "pair = Pair(1, [t.seq for t in txns]); n, xs = pair; return sum(pair.items), len(xs) + n",
         "index = Index.of(txns); return len(index), heavy(index.rows), Index.size(index.rows)",
         "return Index({}, 'a')(amounts(txns))",
+        "index = Index.of(txns); return sum(k % 5 for k in index), max(index)",
+        "return heavy(amounts(Data(txns))), len(list(Data(txns)))",
+        "data = Data(txns); return heavy(data.sums), len(data.sums)",
+        "data = Data(txns); data.keep('a', amounts(txns)); return heavy(data.parts['a'])",
+        "by = {}; for n in 'ab': by[n] = amounts(txns); return [heavy(by[n]) for n in by]",
+        "ds = []; for n in 'ab': ds.append(amounts(txns)); a, b = ds; return heavy(a), len(b)",
+        "by = {n: amounts(txns) for n in 'ab'}; return [heavy(d) for d in by.values()]",
+        "ds = [amounts(txns) for n in 'ab']; return [heavy(ds[i]) for i in range(2)]",
+        "d = amounts(txns); return isinstance(d, dict), isinstance(d, (list, Counter)), heavy(d)",
         "return statistics.median(both(txns)[1])",
     ],
 )
@@ -115,6 +145,16 @@ def test_it_stays_in_the_cluster(body):
         "return json.dumps(list(map(amounts, [txns]))), len(amounts(txns))",
         "return json.dumps(functools.partial(amounts, txns)()), len(amounts(txns))",
         "return logged(json.dumps)(amounts(txns)), logged(json.dumps)(obj=both(txns))",
+        "by = {}; same = by; by['a'] = amounts(txns); return heavy(by['a']), json.dumps(same)",
+        "ds = [amounts(txns)]; for i in range(99): ds.append(i); return len(ds[0]), json.dumps(ds)",
+        "by = {0: amounts(txns)}; for i in range(70): by[~i]=i; return len(by[0]), json.dumps(by)",
+        "d = amounts(txns); ds = [d for i in range(70)]; return len(ds[0]), json.dumps(ds)[-99:]",
+        "d = amounts(txns); ds = [d for t in txns]; return len(ds[0]), json.dumps(ds[7:9])",
+        "ds = [1, amounts(txns)]; part = slice(1, 2); return len(ds[1]), json.dumps(ds[part])",
+        "ds = [1, amounts(txns)]; ds[slice(0, 1)] = []; return json.dumps(ds[0]), len(ds[-1])",
+        "data = Data(txns); seen = vars(data); data.sums; return json.dumps(seen['sums'])",
+        "data = Data(txns); return len(data.sums), json.dumps(getattr(data, '__dict__')['sums'])",
+        "import pickle; return pickle.dumps(Profile(amounts(txns)))[-400:]",
         "return Profile(amounts(txns), 1, 2, 3)",
     ],
 )
@@ -172,3 +212,27 @@ def job(txns):
 def test_a_loop_over_a_constant_set_keeps_cpythons_order():
     body = "d, xs = amounts(txns), []; for k in {32, 8, 0, 16, 64, 128}: xs.append((k, d[k]))"
     moved.check(job(body + "; return xs"))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_moving_a_generated_jobs_classes_keeps_its_plan(seed):
+    _, modules = moved.check(random_classes.write(seed), random_classes.table(90, seed), seed)
+    assert modules > 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_moving_a_generated_jobs_functions_keeps_its_plan(seed):
+    _, modules = moved.check(random_mixes.write(seed), seed=seed)
+    assert modules > 1
+
+
+def test_a_list_of_a_wrapper_asks_for_its_length():
+    once = "class Once(Data):\n def __len__(self): return sum(1 for _ in self.source)\n"
+    moved.check(job("return len(list(Once(t for t in txns)))", SHARED + once))
+
+
+def test_a_returned_generator_of_rows_stays_in_the_cluster():
+    table = tables.awkward()
+    run = harness.split(job("return (dict(id=t.seq) for t in txns)"), table, threshold=0)
+    assert harness.as_the_client_loads(run.value) == [{"id": t.seq} for t in table.records()]
+    assert run.collections and not fills(run), run.collections

@@ -1,6 +1,7 @@
 """A saved result is whole, whatever becomes of the node that drives its job."""
 
 import collections
+import dataclasses
 import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -157,6 +158,12 @@ def test_replacing_needs_the_right_to_write(db, shared_cluster, numbers):
 Line = collections.namedtuple("Line", "n text")
 
 
+@dataclasses.dataclass
+class Open:
+    text: str
+    rate: float
+
+
 def result_of_shape(rows, shape):
     if shape == "tuples":
         return [(r.n, r.text if r.n > 2000 else None, r.n / 2, r.n % 2 == 0, r.n) for r in rows]
@@ -170,6 +177,10 @@ def result_of_shape(rows, shape):
         return sorted([r for r in rows for _ in range(r.n % 3)], key=lambda r: -r.n % 11)
     if shape == "fields":
         return [{"text": r.text, "half": r.n / 2 if r.n > 5 else None, "n": r.n} for r in rows]
+    if shape == "mixed":
+        return [(r.n / 2 if r.n % 3 else r.n, r.at.date(), r.fee or 0, r.at) for r in rows]
+    if shape == "objects":
+        return [Open(r.text, r.rate) for r in rows]
     if shape == "lists":
         return {r.text: [r.n, r.text] for r in rows}
     if shape == "dict":
@@ -203,6 +214,8 @@ def test_a_held_result_is_saved_as_one_in_the_driver_is(start_cluster):
             "records",
             "ranked",
             "fields",
+            "mixed",
+            "objects",
             "lists",
             "dict",
             "set",
@@ -212,3 +225,34 @@ def test_a_held_result_is_saved_as_one_in_the_driver_is(start_cluster):
                 tables.append(db.table(f"{shape}_{mode}"))
         saved.append([(table.columns, table.key, list(table.scan())) for table in tables])
     assert saved[0] == saved[1]
+
+
+def features(rows, keys):
+    return [{"text": r.text * 40, "id": r.n * 7919 % keys, "big": r.n} for r in rows]
+
+
+def with_a_huge_int(rows):
+    return [(r.n, r.n / 2 if r.n else 2**53 + 1) for r in rows]
+
+
+def test_the_nodes_save_a_held_result_whole_or_not_at_all(start_cluster):
+    size = 60_000
+    cluster = start_cluster(3, hold_above=10)
+    db = cluster.connect()
+    rows = db.create_table("rows", {"n": "int", "text": "str"}, "n")
+    rows.load({"n": n, "text": f"text {n:05}"} for n in range(size))
+    with pytest.raises(chunkwise.InvalidInput, match=f"{size - 7} of its {size} entries have the"):
+        rows.save(features, {"keys": 7}, to="saved", key="id")
+    with pytest.raises(chunkwise.InvalidInput, match="is among floats, and is not one"):
+        rows.save(with_a_huge_int, to="saved")
+    assert [table.name for table in db.tables()] == ["rows"]
+
+    before = probe(cluster, "jobs.rows_staged_in_place", range(3))
+    assert rows.save(features, {"keys": size}, to="saved", key="id") == size
+    assert probe(cluster, "jobs.rows_staged_in_place", range(3)) > before + 1
+    assert rows.save(features, {"keys": size}, to="numbered") == size
+    wanted = features(list(rows.scan()), size)
+    assert [dict(r) for r in db.table("saved").scan()] == sorted(wanted, key=lambda r: r["id"])
+    assert [(r.position, r.big) for r in db.table("numbered").scan()] == [
+        (n, n) for n in range(size)
+    ]

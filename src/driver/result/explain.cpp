@@ -85,7 +85,10 @@ std::string Explanation::render_file(const std::vector<std::string>& lines, cons
 std::string Explanation::render(const JobRequest& request, const JobOutcome& outcome) const {
   std::map<std::string, File> files = files_;
   files.try_emplace(request.sources.back().filename);
-  for (auto pass = outcome.passes.rbegin(); pass != outcome.passes.rend(); ++pass) {
+  const uint64_t driver_nanoseconds = (std::clock() - began_) * (1'000'000'000 / CLOCKS_PER_SEC);
+  std::vector<PassReceipt> passes = outcome.passes;
+  own_up_to_driver(passes, driver_nanoseconds);
+  for (auto pass = passes.rbegin(); pass != passes.rend(); ++pass) {
     if (pass->mode.empty()) continue;  // It was planned, but never ran.
     std::vector<std::string>& notes = files[pass->filename][pass->line].notes;
     std::erase(notes, summary(*pass));
@@ -109,8 +112,7 @@ std::string Explanation::render(const JobRequest& request, const JobOutcome& out
     if (!body.empty()) text += (text.empty() ? "" : "\n") + filename + "\n" + body;
   }
   text += outcome.passes.empty() ? "\nThe job did not read the table.\n" : kLegend;
-  const auto parts =
-      find_serial_parts(outcome.passes, (std::clock() - began_) * (1'000'000'000 / CLOCKS_PER_SEC));
+  const auto parts = find_serial_parts(passes, driver_nanoseconds);
   if (!parts.empty()) text += "\nMore nodes would not shorten these parts:\n";
   for (const SerialPart& part : parts) {
     text += fmt::format("  {}{}.\n", part.line > 0 ? fmt::format("line {}: ", part.line) : "",

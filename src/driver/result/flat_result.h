@@ -1,5 +1,5 @@
-// A held result each of whose fields lies in a column of a type that tables have, or a list of
-// records. It can be saved without becoming objects. For the driver's thread only.
+// A held result each of whose fields lies in typed columns. Passes turn its rows into a table's,
+// and the nodes that have them save them. For the driver's thread only.
 #pragma once
 
 #include "collections/held/held_remote.h"
@@ -12,28 +12,33 @@ class FlatResult {
   // None unless it is one.
   static std::optional<FlatResult> of(const ResultEntries& entries);
 
-  // The first entry, as ResultEntries::read would give it.
-  py::object first_entry() const;
-  // Those of its key's fields, and then those of its value's.
-  std::vector<Column> columns() const;
+  // Some entry, as ResultEntries::read would give it.
+  py::object one_entry() const;
 
-  // Takes the columns at some of those places, in that order, and how many rows they have. It
-  // returns whether it wants more.
-  using Take = std::function<bool(std::span<const ColumnView>, size_t rows)>;
-  void read(std::span<const size_t> places, const Take& take) const;
+  // What each field is in some row: those of its key, and then those of its value.
+  std::vector<std::set<Kind>> kinds() const;
+
+  // A scratch table with the fields as `columns`, and then the position. It is in the order of the
+  // `key` among those, and then of the position. Null if a value cannot be converted so.
+  ScratchLink::Ptr as_rows(std::span<const Column> columns, std::vector<ColumnIndex> key) const;
 
  private:
   FlatResult(HeldRows rows, bool is_dict, bool is_set)
       : rows_(std::move(rows)), is_dict_(is_dict), is_set_(is_set) {}
 
   bool add_fields(const Packing& packing);
-  void read_records(const std::vector<ColumnIndex>& columns, const Take& take) const;
 
   HeldRows rows_;
   bool is_dict_;
   bool is_set_;
-  bool has_records_ = false;
-  std::vector<ColumnIndex> fields_;
+  std::vector<Packing> fields_;  // Each is a column or a union.
 };
+
+// A held list of a table's records has only their keys and the columns that the job names. This
+// reads the rest from the table. `take` gets the `columns` of some, and says whether it wants more.
+using TakeRecords = std::function<bool(const RecordBatch&)>;
+bool is_list_of_records(const ResultEntries& entries);
+void read_records(const ResultEntries& entries, const std::vector<ColumnIndex>& columns,
+                  const TakeRecords& take);
 
 }  // namespace chunkwise

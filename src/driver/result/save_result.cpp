@@ -1,11 +1,11 @@
-// A result becomes a table in two readings: the first finds its columns and their types, and the
-// second sends its records.
+// A result becomes a table in two steps: the first finds its columns and their types, and the
+// second has its records staged. The nodes do both for a flat one, and the driver reads any other
+// twice.
 #include <absl/time/civil_time.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <chrono>
-#include <numeric>
 
 #include "base/key_hashes.h"
 #include "cpython/convert.h"
@@ -110,11 +110,6 @@ bool fits(ColumnType value, ColumnType column) {
                              (column == ColumnType::kFloat || column == ColumnType::kDecimal));
 }
 
-[[noreturn]] void refuse_to_save(const SaveAs& save_as, std::string_view why) {
-  throw Error(ErrorCode::kInvalidInput, "the result cannot be saved as table {}: {}", save_as.table,
-              why);
-}
-
 class Saver {
  public:
   Saver(const ResultEntries& entries, SaveAs save_as)
@@ -137,6 +132,8 @@ class Saver {
     const std::optional<FlatResult> flat = FlatResult::of(entries_);
     if (flat) {
       learn_types(*flat);
+    } else if (is_list_of_records(entries_)) {
+      learn_types_of_records();
     } else {
       for_each_record(entries_.read, [&](auto fields) { learn_types(fields); });
     }
@@ -147,6 +144,7 @@ class Saver {
       refuse("an update needs a column to set, besides those of the key");
     }
     ResultPart part{.first = true, .total_entries = entries_.size, .schema = schema};
+    if (flat && send_as_rows(*flat, own, places, part, send)) return;
     part.records = RecordBatch::with_columns(schema, places);
     const bool checks_keys = keys_may_repeat(own);
     const auto count_added = [&](size_t rows) {
@@ -160,7 +158,7 @@ class Saver {
         part.records = RecordBatch::with_columns(schema, places);
       }
     };
-    if (flat && has_types_of(part.records, *flat)) return copy_columns(*flat, part, count_added);
+    if (has_types_of_records(part.records)) return copy_records(part, count_added);
     for_each_record(entries_.read, [&](std::span<const py::object> fields) {
       for (size_t i = 0; i < places.size(); ++i) {
         append(part.records.columns[i], storable(fields[i]));
@@ -176,7 +174,7 @@ class Saver {
     bool nullable = false;
   };
 
-  [[noreturn]] void refuse(std::string_view why) const { refuse_to_save(save_as_, why); }
+  [[noreturn]] void refuse(std::string_view why) const { throw cannot_save(save_as_, why); }
 
   // A dict's key or a set's item is the table's key. A list's key is the position.
   template <class Read, class Visit>
@@ -220,74 +218,116 @@ class Saver {
     std::ranges::move(fields.values, std::back_inserter(record));
   }
 
+  void learn_kind(Seen& column, Kind kind) {
+    column.nullable = column.nullable || kind == Kind::kNone;
+    if (kind == Kind::kNone) return;
+    const ColumnType type = kind == Kind::kDate ? ColumnType::kDate : *column_type_of(kind);
+    const ColumnType known = column.type.value_or(type);
+    if (!fits(known, type) && !fits(type, known)) {
+      refuse(fmt::format("column '{}' would hold both {} and {}", column.name, name_of(known),
+                         name_of(type)));
+    }
+    column.type = fits(known, type) ? type : known;
+  }
+
   void learn_types(std::span<const py::object> fields) {
     for (size_t i = 0; i < fields.size(); ++i) {
-      Seen& column = columns_[i];
       const Kind kind = storable(fields[i]).kind();
-      column.nullable = column.nullable || kind == Kind::kNone;
-      if (kind == Kind::kNone) continue;
-      const std::optional<ColumnType> type =
-          kind == Kind::kDate ? ColumnType::kDate : column_type_of(kind);
-      if (!type) {
-        refuse(fmt::format("column '{}' would hold {:.60}, which fits no column type", column.name,
-                           text_of(py::repr(fields[i]))));
+      if (kind != Kind::kNone && kind != Kind::kDate && !column_type_of(kind)) {
+        refuse(fmt::format("column '{}' would hold {:.60}, which fits no column type",
+                           columns_[i].name, text_of(py::repr(fields[i]))));
       }
-      const ColumnType known = column.type.value_or(*type);
-      if (!fits(known, *type) && !fits(*type, known)) {
-        refuse(fmt::format("column '{}' would hold both {} and {}", column.name, name_of(known),
-                           name_of(*type)));
-      }
-      column.type = fits(known, *type) ? *type : known;
+      learn_kind(columns_[i], kind);
     }
   }
 
-  // Its first entry names the columns. Only those that may hold None must be read, until each has
-  // shown both a None and a value.
-  void learn_types(const FlatResult& flat) {
-    for_each_record([&](const ResultEntries::Take& take) { take(flat.first_entry()); },
+  // Any entry names the columns.
+  void learn_types_of_one(py::handle entry) {
+    for_each_record([&](const ResultEntries::Take& take) { take(entry); },
                     [&](auto fields) { learn_types(fields); });
-    const std::vector<Column> columns = flat.columns();
-    const std::span<Seen> seen = std::span(columns_).last(columns.size());
-    std::vector<size_t> places;
-    for (size_t place = 0; place < columns.size(); ++place) {
-      if (columns[place].nullable) places.push_back(place);
-    }
-    if (places.empty()) return;
-    flat.read(places, [&](std::span<const ColumnView> views, size_t rows) {
-      for (size_t i = 0; i < places.size(); ++i) {
-        const size_t values = std::count(views[i].nulls, views[i].nulls + rows, 0);
-        seen[places[i]].nullable |= values < rows;
-        if (values > 0) seen[places[i]].type = columns[places[i]].type;
+  }
+
+  void learn_types(const FlatResult& flat) {
+    learn_types_of_one(flat.one_entry());
+    const std::vector<std::set<Kind>> kinds = flat.kinds();
+    CW_CHECK(kinds.size() + (is_numbered() ? 1 : 0) == columns_.size());
+    for (size_t i = 0; i < kinds.size(); ++i) {
+      for (const Kind kind : kinds[i]) {
+        learn_kind(columns_[columns_.size() - kinds.size() + i], kind);
       }
-      return std::ranges::any_of(places,
+    }
+  }
+
+  // Only the columns that may hold None must be read, until each has shown a None and a value.
+  void learn_types_of_records() {
+    const HeldRows rows = entries_.held->in_order();
+    EntryReader reader(rows.held, rows.keys, 1);
+    CW_CHECK(reader.advance());
+    learn_types_of_one(py::make_tuple(reader.entry().value));
+    const Schema& source = entries_.held->records().schema();
+    const std::span<Seen> seen = std::span(columns_).last(source.columns.size());
+    std::vector<ColumnIndex> unsure = source.all_columns();
+    std::erase_if(unsure, [&](ColumnIndex i) { return !source.columns[i].nullable; });
+    if (unsure.empty()) return;
+    read_records(entries_, unsure, [&](const RecordBatch& records) {
+      for (size_t i = 0; i < unsure.size(); ++i) {
+        const size_t values = std::ranges::count(records.columns[i].nulls, '\0');
+        seen[unsure[i]].nullable |= values < records.size;
+        if (values > 0) seen[unsure[i]].type = source.columns[unsure[i]].type;
+      }
+      return std::ranges::any_of(unsure,
                                  [&](size_t i) { return !seen[i].nullable || !seen[i].type; });
     });
   }
 
-  static bool has_types_of(const RecordBatch& records, const FlatResult& flat) {
-    const std::vector<Column> columns = flat.columns();
+  // Whether the position comes before a list's fields.
+  bool is_numbered() const {
+    return save_as_.key.empty() && !PyDict_Check(entries_.like.ptr()) &&
+           !PyAnySet_Check(entries_.like.ptr());
+  }
+
+  // False if the driver must look at the values itself.
+  bool send_as_rows(const FlatResult& flat, const Schema& own, std::span<const ColumnIndex> places,
+                    ResultPart part, const SendPart& send) const {
+    const size_t first = is_numbered() ? 1 : 0;
+    SavedRows rows{.places = {places.begin() + first, places.end()}};
+    std::vector<Column> columns;
+    for (size_t i = first; i < places.size(); ++i) {
+      columns.push_back({"", part.schema.columns[places[i]].type, columns_[i].nullable});
+    }
+    if (is_numbered()) rows.numbered = places[0];
+    const ScratchLink::Ptr table =
+        flat.as_rows(columns, is_numbered() ? std::vector<ColumnIndex>() : own.key);
+    if (!table) return false;
+    rows.table = table->table().id;
+    part.entries = entries_.size;
+    part.rows = std::move(rows);
+    send(part);
+    return true;
+  }
+
+  bool has_types_of_records(const RecordBatch& records) const {
+    if (!is_list_of_records(entries_)) return false;
+    const std::vector<Column>& columns = entries_.held->records().schema().columns;
     return std::ranges::equal(std::span(records.columns).last(columns.size()), columns, {},
                               &ColumnData::type, &Column::type);
   }
 
-  // A list's position comes before its fields.
-  static void copy_columns(const FlatResult& flat, ResultPart& part,
-                           const std::function<void(size_t)>& count_added) {
-    std::vector<size_t> places(flat.columns().size());
-    std::iota(places.begin(), places.end(), 0);
-    flat.read(places, [&](std::span<const ColumnView> views, size_t rows) {
+  void copy_records(ResultPart& part, const std::function<void(size_t)>& count_added) const {
+    const Schema& source = entries_.held->records().schema();
+    read_records(entries_, source.all_columns(), [&](const RecordBatch& records) {
       std::vector<ColumnData>& columns = part.records.columns;
-      const size_t first = columns.size() - views.size();
-      for (size_t row = 0; first > 0 && row < rows; ++row) {
+      const size_t first = is_numbered() ? 1 : 0;
+      for (size_t row = 0; first > 0 && row < records.size; ++row) {
         columns[0].append(static_cast<int64_t>(part.entries + row));
       }
-      const std::vector<uint8_t> no_nulls(rows);
-      for (size_t i = 0; i < views.size(); ++i) {
-        ColumnView view = views[i];
+      const std::vector<uint8_t> no_nulls(records.size);
+      for (size_t i = 0; i < records.columns.size(); ++i) {
+        ColumnView view = records.columns[i].view();
         if (view.nulls == nullptr) view.nulls = no_nulls.data();
-        columns[first + i].append(view, 0, rows);
+        columns[first + i].append(view, 0, records.size);
       }
-      count_added(rows);
+      count_added(records.size);
       return true;
     });
   }
@@ -374,9 +414,8 @@ class Saver {
     if (part.entries < entries_.size) return;
     std::ranges::sort(hashes_);
     if (const size_t repeats = std::ranges::unique(hashes_).size()) {
-      refuse(fmt::format(
-          "{} of its {} entries have the key ({}) of another{}; give a key that tells them apart",
-          repeats, entries_.size, fmt::join(key_names(part.schema), ", "),
+      refuse(keys_repeat(
+          repeats, entries_.size, part.schema,
           has_plain_keys_ ? "" : " once stored, with times in UTC and objects as their fields"));
     }
   }
@@ -420,7 +459,7 @@ void save_entries(const ResultEntries& entries, const SaveAs& save_as, const Sen
   try {
     Saver(entries, save_as).save(send);
   } catch (const NotPlainData& error) {
-    refuse_to_save(save_as, fmt::format("it has {}, which fits no column type", error.what()));
+    throw cannot_save(save_as, fmt::format("it has {}, which fits no column type", error.what()));
   }
 }
 

@@ -22,6 +22,7 @@
 #include "frontend/hooks/shell.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/hooks/texts.h"
+#include "frontend/hooks/wrappers.h"
 #include "frontend/place.h"
 #include "frontend/remote/hooks.h"
 #include "frontend/scoped.h"
@@ -39,8 +40,9 @@ PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
   return for_python([&] {
     static uint64_t serial = 0;
     CW_CHECK(count == 2);
-    auto iterable = py::reinterpret_borrow<py::object>(without_shell(arguments[1]));
-    if (!draws_on_table(iterable)) return iterable;
+    const py::object given = opened_if_own(arguments[1]);
+    auto iterable = py::reinterpret_borrow<py::object>(without_shell(given.ptr()));
+    if (given.ptr() == arguments[1] && !draws_on_table(iterable)) return iterable;
     return NativeType<LoopLink>::make(
         {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial, review_of_items()});
   });
@@ -49,8 +51,8 @@ PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
 PyObject* hook_offer(PyObject* /*module*/, PyObject* iterable) {
   return for_python([&]() -> py::object {
     TableRun& run = current_run();
-    run.offered = py::reinterpret_borrow<py::object>(iterable);
-    return py::bool_(draws_on_table(iterable) && !run.banned.contains(kComprehensions));
+    run.offered = opened_if_own(iterable);
+    return py::bool_(draws_on_table(run.offered) && !run.banned.contains(kComprehensions));
   });
 }
 
@@ -367,6 +369,14 @@ PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count,
     return draws_on_table(argument) || NativeType<Table>::is(argument) || is_stand_in(argument);
   };
   return for_python([&] {
+    if (count == 3 && wraps_table(all[2]) && only_iterates(all[1], all[2])) {
+      if (const py::object iterator = opened_if_own(all[2]); iterator.ptr() != all[2]) {
+        std::vector<PyObject*> with(all,
+                                    all + count + (names != nullptr ? PyTuple_GET_SIZE(names) : 0));
+        with[2] = iterator.ptr();
+        return py::reinterpret_steal<py::object>(call_hooked(held_as, with.data(), count, names));
+      }
+    }
     if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object())
       return pairs;
     if (py::object result = call_by_position(all[1], arguments, names, PyUnicode_Check(all[0])))

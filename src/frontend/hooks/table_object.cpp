@@ -15,6 +15,7 @@
 #include "frontend/hooks/positions.h"
 #include "frontend/hooks/shell.h"
 #include "frontend/hooks/texts.h"
+#include "frontend/hooks/wrappers.h"
 #include "frontend/place.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/lazy_entries.h"
@@ -273,14 +274,20 @@ bool is_table(py::handle object) {
 }
 
 // The table or a held collection may also be an attribute of `self`, and the table one of `*args`.
-bool holds_table(py::handle object) {
+bool reads_table(PyObject* object, int& budget);
+
+bool holds_table(py::handle object, int& budget) {
   if (PyTuple_CheckExact(object.ptr()) && PyTuple_GET_SIZE(object.ptr()) < 8) {
     return std::any_of(object.begin(), object.end(), is_table);
   }
   if (!PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_MANAGED_DICT)) return false;
   const py::dict attributes = checked(PyObject_GenericGetDict(object.ptr(), nullptr));
-  return std::any_of(attributes.begin(), attributes.end(), [](auto entry) {
-    return is_table(entry.second) || streams_entries(entry.second);
+  return std::any_of(attributes.begin(), attributes.end(), [&](auto entry) {
+    PyObject* const part = entry.second.ptr();
+    const bool may_wrap = Py_TYPE(part)->tp_iter != nullptr && budget > 0 &&
+                          PyType_HasFeature(Py_TYPE(part), Py_TPFLAGS_MANAGED_DICT);
+    return reads_table(part, budget) || streams_entries(part) ||
+           (may_wrap && holds_table(part, --budget));
   });
 }
 
@@ -295,7 +302,7 @@ bool reads_table(PyObject* object, int& budget) {
     const auto loops_over = [&] {
       return !py::str("<genexpr>").equal(py::handle(object).attr("__name__"));
     };
-    return reads_table(value.ptr(), budget) || holds_table(value) ||
+    return reads_table(value.ptr(), budget) || holds_table(value, budget) ||
            (streams_entries(value) && loops_over());
   });
 }
@@ -501,6 +508,13 @@ JobTable::~JobTable() {
   }
   const std::unique_ptr<TableRun> ended = std::move(the_run());
   NativeType<Table>::of(object_.ptr()) = {};
+}
+
+bool wraps_table(py::handle object) {
+  int budget = kMaxPipelineDepth;
+  return PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_MANAGED_DICT) &&
+         Py_TYPE(object.ptr())->tp_iter != nullptr && holds_table(object, budget) &&
+         !(the_run() && the_run()->rare_feature);
 }
 
 bool draws_on_table(py::handle object) {

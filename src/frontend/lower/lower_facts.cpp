@@ -175,6 +175,7 @@ void Lowerer::describe_stand_in(VariableIndex index, py::object object) {
   std::optional<HeldShape> shape;
   if (lazy) shape = lazy->shape(result_.definitions);
   if (entries) shape = entries->shape(result_.definitions);
+  if (shape) shape->empty = with_factories(shape->empty);
   result_.lowered.facts.resize(origins_.size());
   VariableFacts& facts = result_.lowered.facts[index];
   facts.held = shape;

@@ -86,6 +86,23 @@ const Node* running_among(Nodes callers, py::handle frame) {
   return home != nullptr && found != callers.end() ? *found : nullptr;
 }
 
+// Whether the frame is about to store a property's value under the function's name, where only the
+// flow's attribute shows it.
+bool is_caching(py::handle frame, const Node& function) {
+  static const py::handle getter =
+      for_ever(library_object("functools.cached_property").attr("__get__").attr("__code__"));
+  if (!getter.is(py::object(frame.attr("f_code")))) return false;
+  const auto local = [&](const char* name) { return Place::in_frame(frame, name)->get(); };
+  const py::handle type = py::type::handle_of(local("instance"));
+  // Its holders are the instance, that frame and this.
+  return text_of(local("self").attr("attrname")) == function.word("name") &&
+         local("cache").ref_count() == 3 && is_job_class(type) &&
+         why_not_plain(type, current_run().source).empty() &&
+         running_among(current_run().source.flow().variables().reads_of(
+                           SourceVariable::attribute(function.word("name"))),
+                       caller_of(frame)) != nullptr;
+}
+
 }  // namespace
 
 bool are_arguments_followed(py::handle callee, uint64_t call) {
@@ -107,6 +124,7 @@ bool is_result_followed(py::handle frame) {
   const Callees& callees = source.flow().callees();
   const Node* const function = source.definition_of(frame.attr("f_code"));
   const py::object caller = caller_of(frame);
+  if (function != nullptr && is_cached_property(*function)) return is_caching(caller, *function);
   const Node* const site =
       function != nullptr ? running_among(callees.callers_of(*function), caller) : nullptr;
   if (site == nullptr) return false;

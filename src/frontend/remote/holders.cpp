@@ -63,13 +63,32 @@ bool has_any_stand_ins() {
 
 }  // namespace
 
-bool has_stand_in(py::handle object) {
-  return has_any_stand_ins() && has_within(object.ptr(), kDeepestContainer);
+bool has_stand_in(py::handle object, size_t depth) {
+  return has_any_stand_ins() && has_within(object.ptr(), depth);
 }
 
 py::object real_throughout(py::handle object, std::string_view why) {
   if (!has_stand_in(object)) return py::reinterpret_borrow<py::object>(object);
   return real_within(object, kDeepestContainer, why);
+}
+
+void fill_unless_small(py::handle container, size_t more) {
+  constexpr std::string_view kWhy = "a place in a large container";
+  PyObject* const raw = container.ptr();
+  if (!has_any_stand_ins() || !(PyList_CheckExact(raw) || PyDict_CheckExact(raw))) return;
+  const size_t size = py::len(container);
+  if (more > 0) return size == kSmallContainer ? void(real_throughout(container, kWhy)) : void();
+  if (size <= kSmallContainer) return;
+  if (PyDict_Check(raw)) {
+    for (const auto [key, part] : py::reinterpret_borrow<py::dict>(container)) {
+      if (has_stand_in(part)) container[key] = real_throughout(part, kWhy);
+    }
+    return;
+  }
+  for (size_t i = 0; i < size; ++i) {
+    if (const py::handle part = PyList_GET_ITEM(raw, i); has_stand_in(part))
+      container[py::int_(i)] = real_throughout(part, kWhy);
+  }
 }
 
 std::vector<std::pair<std::string, py::object>> stored_attributes(py::handle object) {

@@ -19,8 +19,71 @@ namespace chunkwise {
 namespace {
 
 PyObject* hook_real(PyObject* /*module*/, PyObject* object) {
-  if (!has_stand_in(object)) return Py_NewRef(object);
-  return for_python([&] { return real_throughout(object, "a use that needs all of it"); });
+  if (!is_stand_in(object)) return Py_NewRef(object);
+  return for_python([&] { return real_object(object, "a use that needs all of it"); });
+}
+
+PyObject* hook_within(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  CW_CHECK(count == 2);
+  PyObject* const object = arguments[0];
+  if (is_stand_in(object) || !has_stand_in(object, PyLong_AsSize_t(arguments[1])))
+    return Py_NewRef(object);
+  return for_python([&] { return real_throughout(object, "a use of its container"); });
+}
+
+PyObject* hook_small(PyObject* /*module*/, PyObject* object) {
+  return for_python([&] {
+    fill_unless_small(object, 0);
+    return py::reinterpret_borrow<py::object>(object);
+  });
+}
+
+PyObject* hook_kind(PyObject* module, PyObject* object) {
+  if (!NativeType<StandIn>::is(object))
+    return is_stand_in(object) ? hook_real(module, object) : Py_NewRef(object);
+  return Py_NewRef(NativeType<StandIn>::of(object).original().ptr());
+}
+
+// `place` is the container, its owner or None, and its name. Returns what to put in it.
+py::object value_to_keep(std::span<PyObject* const, 3> place, bool appends, py::handle value) {
+  fill_unless_small(place[0], 1);
+  if (!has_stand_in(value)) return py::reinterpret_borrow<py::object>(value);
+  const auto is_sole = [&](const std::optional<Place>& variable) {
+    return variable && Py_REFCNT(place[0]) == 2 && variable->get().is(py::handle(place[0]));
+  };
+  const std::string name = text_of(place[2]);
+  const bool is_small = (appends ? PyList_CheckExact(place[0]) : PyDict_CheckExact(place[0])) &&
+                        py::len(place[0]) < kSmallContainer;
+  // The flow has followed the value to that variable, and not to others that have the container.
+  const bool is_followed =
+      is_small && (place[1] == Py_None ? is_sole(Place::in_frame(running_frame(), name))
+                                       : may_have_stand_in(place[1], name) &&
+                                             is_sole(Place::attribute(place[1], name)));
+  return is_followed ? py::reinterpret_borrow<py::object>(value)
+                     : real_throughout(value, "a place in another container");
+}
+
+PyObject* hook_store(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&]() -> py::object {
+    CW_CHECK(count == 5);
+    // A slice would move the other items.
+    if (PySlice_Check(arguments[4]) && !is_stand_in(arguments[1]))
+      real_throughout(arguments[1], "a change to its container");
+    const py::object value =
+        value_to_keep(std::span(arguments, 5).subspan<1, 3>(), false, arguments[0]);
+    if (PyObject_SetItem(arguments[1], arguments[4], value.ptr()) != 0) return {};
+    return py::none();
+  });
+}
+
+PyObject* hook_append(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  static PyObject* const append = PyUnicode_InternFromString("append");
+  return for_python([&] {
+    CW_CHECK(count == 4);
+    const py::object value = value_to_keep(std::span(arguments, 4).first<3>(), true, arguments[3]);
+    return py::reinterpret_steal<py::object>(
+        PyObject_CallMethodOneArg(arguments[0], append, value.ptr()));
+  });
 }
 
 PyObject* hook_opened(PyObject* /*module*/, PyObject* object) {
@@ -57,7 +120,7 @@ PyObject* call_on_real(PyObject* site, PyObject* const* all, Py_ssize_t count, P
   return for_python([&] {
     std::vector<py::object> reals;
     std::vector<PyObject*> arguments;
-    if (std::ranges::any_of(given, has_stand_in) &&
+    if (std::ranges::any_of(given, [](PyObject* each) { return has_stand_in(each); }) &&
         !are_fields_followed(callee, PyLong_AsSize_t(PyTuple_GET_ITEM(site, 1)))) {
       for (PyObject* argument : given) {
         arguments.push_back(reals.emplace_back(real_throughout(argument, "a call")).ptr());
@@ -144,11 +207,16 @@ PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssiz
 }  // namespace
 
 void let_pprint_take_stand_ins() {
-  replace_for_pprint([](py::handle value) { return checked(hook_real(nullptr, value.ptr())); });
+  replace_for_pprint([](py::handle value) { return real_throughout(value, "its text"); });
 }
 
 void add_stand_in_hooks(const py::dict& builtins) {
   static std::array hooks = {method<hook_real>("<real>", METH_O),
+                             method<hook_within>("<within>", METH_FASTCALL),
+                             method<hook_small>("<small>", METH_O),
+                             method<hook_kind>("<kind>", METH_O),
+                             method<hook_store>("<store>", METH_FASTCALL),
+                             method<hook_append>("<append>", METH_FASTCALL),
                              method<hook_opened>("<opened>", METH_O),
                              method<hook_exposed>("<exposed>", METH_O),
                              method<hook_result>("<result>", METH_O),

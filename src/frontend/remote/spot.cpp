@@ -59,7 +59,7 @@ Holders holders_on_stack(py::handle object) {
         holders.emplace(place, Holder{run.source.flow().variables().local(*home, name)});
       } else {
         const bool is_result = run.holding.code.is(frame.attr("f_code")) &&
-                               run.holding.caller.is(caller_of(frame)) &&
+                               run.holding.caller.is(frame.attr("f_back")) &&
                                (name == "items" || name == "entries" || name == "counts");
         holders.emplace(place, Holder{.is_result = is_result});
       }
@@ -85,7 +85,8 @@ Holder holder_off_stack(const Place& place, const std::string& name) {
 Uses uses_of_result() {
   const TableRun& run = current_run();
   const CollectionFlow& flow = run.source.flow();
-  if (const Node* home = run.source.home_of(run.holding.caller)) {
+  const py::object& caller = run.holding.caller;
+  if (const Node* home = caller.is_none() ? nullptr : run.source.home_of(caller)) {
     const SourceVariable variable = flow.variables().local(*home, run.holding.name);
     if (flow.marks_of(variable) != 0) return {.guessed = flow.uses_of(variable).guessed};
   }

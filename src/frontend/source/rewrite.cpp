@@ -76,6 +76,7 @@ class Rewriter {
     auto result = py::reinterpret_borrow<py::object>(object);
     if (node.kind == Syntax::kName || node.kind == Syntax::kConstant) return result;
     visit_children(object);
+    if (flow_.is_store(node)) return stored(object, node);
     if (node.kind == Syntax::kFor) hook_loop(object, node);
     if (node.kind == Syntax::kWhile) hook_walk(object, node);
     if (node.kind == Syntax::kAttribute && node.word("ctx") == "Store" &&
@@ -96,6 +97,9 @@ class Rewriter {
   py::object guarded(py::object object, const Node& node) {
     const auto has = [&](FlowHook hook) { return flow_.has_hook(node, hook); };
     if (has(FlowHook::kReal)) object = call("<real>", object, object);
+    if (has(FlowHook::kSmall)) object = call("<small>", object, object);
+    if (has(FlowHook::kWithin)) object = within(object, flow_.depth_within(node));
+    if (has(FlowHook::kKind)) object = call("<kind>", object, object);
     if (has(FlowHook::kGroups)) object = call("<groups>", object, object);
     if (has(FlowHook::kOpened)) {
       const Node* const opener = node.parent->child("func");
@@ -106,6 +110,29 @@ class Rewriter {
     if (!has(FlowHook::kCallee)) return object;
     return call("<callee>", object, object,
                 make("Constant", object, flow_.number_of(*node.parent)));
+  }
+
+  py::object within(const py::object& object, size_t depth) {
+    return call("<within>", object, object, make("Constant", object, depth));
+  }
+
+  // Its parts are evaluated in the same order as before.
+  py::object stored(py::handle object, const Node& node) {
+    const Store store = *store_in(node);
+    const bool has_owner = store.container->kind == Syntax::kAttribute;
+    const py::object target = store.key != nullptr ? py::object(object.attr("targets")[py::int_(0)])
+                                                   : object.attr("value").attr("func");
+    const py::object container = target.attr("value");
+    const py::object owner = has_owner
+                                 ? hook(store.container->at("value").word("id").c_str(), target)
+                                 : make("Constant", target, py::none());
+    const py::object name = make("Constant", target, last_name(*store.container));
+    const py::object value = object.attr("value");
+    return make("Expr", object,
+                store.key != nullptr ? call("<store>", target, value, container, owner, name,
+                                            py::object(target.attr("slice")))
+                                     : call("<append>", value, container, owner, name,
+                                            py::object(value.attr("args")[py::int_(0)])));
   }
 
   bool is_update(const Node& statement) const {
@@ -374,8 +401,10 @@ class Rewriter {
   }
 
   py::object collected(py::handle object, const Node& node) {
-    const py::object element =
-        node.kind == Syntax::kDictComp ? pair_of(object) : object.attr("elt");
+    py::object element = node.kind == Syntax::kDictComp ? pair_of(object) : object.attr("elt");
+    // A model takes no stand-in for an item.
+    if (flow_.has_hook(node, FlowHook::kSmall))
+      element = within(call("<real>", object, element), kDeepestContainer);
     const char* collect = node.kind == Syntax::kListComp  ? "<list>"
                           : node.kind == Syntax::kSetComp ? "<set>"
                                                           : "<dict>";

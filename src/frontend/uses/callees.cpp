@@ -24,7 +24,7 @@ bool has_decorator(const Node& function, std::string_view name) {
 
 bool is_wrapped(const Node& function) {
   return std::ranges::any_of(function.list("decorator_list"), [](const Node* each) {
-    return !among(each->word("id"), {"staticmethod", "classmethod", "property"});
+    return !among(last_name(*each), {"staticmethod", "classmethod", "property", "cached_property"});
   });
 }
 
@@ -56,6 +56,11 @@ bool may_take(const Node& function, bool is_bound, const Node& call) {
 bool is_named_tuple(const Node& type) {
   return std::ranges::any_of(type.list("bases"),
                              [](const Node* base) { return last_name(*base) == "NamedTuple"; });
+}
+
+bool is_cached_property(const Node& function) {
+  const Nodes decorators = function.list("decorator_list");
+  return decorators.size() == 1 && last_name(*decorators[0]) == "cached_property";
 }
 
 Callees::Callees(const SyntaxTrees& trees, const std::vector<std::string>& names) {
@@ -94,7 +99,8 @@ void Callees::note_value(const Node& node) {
     return;
   }
   for (const Node* definition : meanings_of(node).definitions) {
-    if (!has_decorator(*definition, "property")) passed_around_.insert(definition);
+    if (!has_decorator(*definition, "property") && !is_cached_property(*definition))
+      passed_around_.insert(definition);
   }
 }
 
@@ -304,6 +310,11 @@ const Node* Callees::proved_function(const Node& expression) const {
   const Node* const function = *found.definitions.begin();
   return function->kind == Syntax::kFunctionDef && !function->child("decorator_list") ? function
                                                                                       : nullptr;
+}
+
+bool Callees::is_librarys(const Node& expression) const {
+  const Meanings found = meanings_of(expression);
+  return found.is_sure && !found.is_open && found.definitions.empty();
 }
 
 bool Callees::is_builtin(const Node& name) const {

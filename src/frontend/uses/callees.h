@@ -35,6 +35,8 @@ class Callees {
   const Node* proved_function(const Node& expression) const;
   // Whether nothing in the job binds this name.
   bool is_builtin(const Node& name) const;
+  // Whether it is that, or something imported from elsewhere.
+  bool is_librarys(const Node& expression) const;
 
   // A class's annotated names, after those of its bases.
   std::vector<std::string> fields_of(const Node& type) const;
@@ -75,5 +77,6 @@ class Callees {
 };
 
 bool is_named_tuple(const Node& type);
+bool is_cached_property(const Node& function);
 
 }  // namespace chunkwise

@@ -53,6 +53,26 @@ Marks marks_at(const std::map<Key, Paths>& found, const Key& key, const Path& pa
 
 }  // namespace
 
+std::optional<Store> store_in(const Node& statement) {
+  Store store;
+  const Node* const value = statement.child("value");
+  if (const Nodes targets = statement.list("targets");
+      statement.kind == Syntax::kAssign && targets.size() == 1 &&
+      targets[0]->kind == Syntax::kSubscript && targets[0]->at("slice").kind != Syntax::kSlice) {
+    store = {targets[0]->child("value"), targets[0]->child("slice"), value};
+  } else if (statement.type == "Expr" && value != nullptr && value->list("args").size() == 1 &&
+             !has_star(value->list("args")) && value->child("keywords") == nullptr) {
+    store = {receiver_of(*value, "append"), nullptr, value->child("args")};
+  }
+  if (store.container == nullptr || statement.enclosing_scope().kind != Syntax::kFunctionDef)
+    return std::nullopt;
+  const bool is_attribute = store.container->kind == Syntax::kAttribute;
+  const Node& name = is_attribute ? store.container->at("value") : *store.container;
+  // The hook is given these names as texts, which Python does not mangle.
+  const bool is_plain = last_name(*store.container).find("__") == std::string_view::npos;
+  return name.kind == Syntax::kName && is_plain ? std::optional(store) : std::nullopt;
+}
+
 CollectionFlow::CollectionFlow(SyntaxTrees trees, const std::vector<std::string>& names,
                                const Names& modelled)
     : trees_(std::move(trees)), modelled_(modelled), variables_(trees_), callees_(trees_, names) {
@@ -116,11 +136,23 @@ void CollectionFlow::hook_unnamed_reads(const Node& node) {
            (!is_literal || variable.name == text_of(given[1]->constant));
   };
   if (std::ranges::any_of(trace_.variables, may_be_read))
-    trace_.hooks.emplace(&node, FlowHook::kReal);
+    trace_.hooks.insert({{&node, FlowHook::kReal}, {&node, FlowHook::kWithin}});
 }
 
 bool CollectionFlow::may_be_stand_in(const Node& expression) const {
   return marks_at(trace_.reached, &expression, {}) != 0;
+}
+
+size_t CollectionFlow::depth_within(const Node& expression) const {
+  const auto paths = trace_.reached.find(&expression);
+  if (paths == trace_.reached.end() ||
+      last_name(expression.kind == Syntax::kCall ? expression.at("func") : expression) == "getattr")
+    return kDeepestContainer;
+  size_t depth = 0;
+  for (const auto& [path, marks] : paths->second) {
+    depth = std::max(depth, path.size());
+  }
+  return depth;
 }
 
 Marks CollectionFlow::marks_of(const SourceVariable& variable) const {

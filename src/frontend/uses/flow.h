@@ -8,6 +8,7 @@
 
 #include <bit>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -18,7 +19,7 @@
 namespace chunkwise {
 
 // What rewrite() puts around an expression, from the inside out; see remote/hooks.h.
-enum class FlowHook : uint8_t { kReal, kGroups, kOpened, kResult, kCallee };
+enum class FlowHook : uint8_t { kReal, kWithin, kSmall, kKind, kGroups, kOpened, kResult, kCallee };
 
 // A tuple, list or dict with more items than this is never given a stand-in.
 inline constexpr size_t kSmallContainer = 64;
@@ -38,6 +39,7 @@ inline size_t depth_of(Marks marks) {
 // A place in a small container.
 struct Part {
   enum class Form : uint8_t { kOfSequence, kOfNamedTuple, kOfDict };
+  static constexpr size_t kAnywhere = SIZE_MAX;
 
   auto operator<=>(const Part&) const = default;
 
@@ -50,12 +52,22 @@ struct Part {
 using Path = std::vector<Part>;
 using Paths = std::map<Path, Marks>;
 
+// A statement `container[key] = value` or `container.append(value)`, whose container is a name or
+// an attribute of a name.
+struct Store {
+  const Node* container = nullptr;
+  const Node* key = nullptr;
+  const Node* value = nullptr;
+};
+std::optional<Store> store_in(const Node& statement);
+
 // What one walk has found.
 struct Trace {
   std::map<SourceVariable, Paths> variables;
   std::map<const Node*, Paths> reached;
   std::set<std::pair<const Node*, FlowHook>> hooks;
   std::set<const Node*> takers;
+  std::set<const Node*> stores;  // The statements that add to a container which may have one.
   // What a call may run, but must not give a stand-in to.
   std::set<std::pair<const Node*, Callee>> unfollowed;
 };
@@ -74,6 +86,9 @@ class CollectionFlow {
   }
   // Whether a call, an operator or a slice may be given a stand-in, and must go through its hook.
   bool takes_stand_in(const Node& node) const { return trace_.takers.contains(&node); }
+  // How far inside its value a stand-in may be.
+  size_t depth_within(const Node& expression) const;
+  bool is_store(const Node& statement) const { return trace_.stores.contains(&statement); }
 
   // Zero if it must never hold a stand-in.
   Marks marks_of(const SourceVariable& variable) const;

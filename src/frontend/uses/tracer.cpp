@@ -72,7 +72,7 @@ void Tracer::reach(const Node& value, const Shape& shape) {
   Marks& known = trace.reached[&value][shape.path];
   if ((known & shape.marks) == shape.marks) return;
   if (follow(value, {known |= shape.marks, shape.path})) return;
-  trace.hooks.emplace(&value, FlowHook::kReal);
+  trace.hooks.emplace(&value, shape.path.empty() ? FlowHook::kReal : FlowHook::kWithin);
   note(Use::kWhole);
 }
 
@@ -98,6 +98,12 @@ void Tracer::mark(const SourceVariable& variable, const Shape& shape) {
 
 bool Tracer::follow(const Node& value, const Shape& shape) {
   const Node& user = *value.parent;
+  const Node& statement = user.kind == Syntax::kCall ? *user.parent : user;
+  if (const auto store = store_in(statement);
+      store && store->value == &value && job_.callees_.of(user).empty()) {
+    return follow_into_store(statement, shape);
+  }
+  if (follow_into_comprehension(value, shape)) return true;
   switch (value.role == "test" ? Syntax::kIf : user.kind) {
     case Syntax::kAssign:
     case Syntax::kAnnAssign:
@@ -131,9 +137,12 @@ bool Tracer::bind(const Node& target, const Shape& shape) {
     const Nodes parts = target.list("elts");
     if (shape.path.empty() || has_star(parts)) return false;
     const Part& part = shape.path.back();
-    if (part.form == Part::Form::kOfDict || part.position >= parts.size()) return true;
+    const bool is_anywhere = part.position == Part::kAnywhere;
+    if (part.form == Part::Form::kOfDict || (part.position >= parts.size() && !is_anywhere))
+      return true;
     if (has_taken_out_ && shape.path.size() == 1) return *(has_taken_out_ = true);
-    return bind(*parts[part.position], shape.inside());
+    return std::ranges::all_of(is_anywhere ? parts : parts.subspan(part.position, 1),
+                               [&](const Node* each) { return bind(*each, shape.inside()); });
   }
   const bool is_variable =
       target.kind == Syntax::kAttribute ||

@@ -1,6 +1,7 @@
 // Follows values from where they are made to all their uses; internal to flow.h.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "frontend/uses/flow.h"
@@ -62,6 +63,10 @@ class Tracer {
   bool follow_to_field(const Argument& argument, const Node& type);
   bool follow_result(const Node& value, const Shape& shape);
   bool follow_into_display(const Node& value, const Shape& shape);
+  bool follow_into_comprehension(const Node& value, const Shape& shape);
+  bool follow_into_store(const Node& statement, const Shape& shape);
+  bool is_worth_lodging(const Node& value, const Shape& shape,
+                        const std::function<bool(Tracer&, const Shape&)>& go_on) const;
   bool lodge(const Node& value, const Node& container, const Shape& shape);
   bool follow_container(const Node& value, const Shape& shape);
   bool follow_container_method(const Node& attribute, const Shape& shape);
@@ -77,6 +82,7 @@ class Tracer {
   bool follow_method(const Node& attribute, Marks marks);
   void follow_groups(const Node& view, bool with_keys, Marks marks);
   bool follow_into_library(const Node& call);
+  bool follow_into_builtin(const Node& value);
   void reach_element(const Node& element, Marks marks);
   void note_rank(Use use);
 

@@ -24,7 +24,7 @@ std::string literal_name(const Node& key) {
 bool may_be_at(const Part& part, const Node& key) {
   if (key.kind != Syntax::kConstant) return true;
   if (part.form == Part::Form::kOfDict) return part.name.empty() || part.name == literal_name(key);
-  return key.constant.equal(py::int_(part.position));
+  return part.position == Part::kAnywhere || key.constant.equal(py::int_(part.position));
 }
 
 }  // namespace
@@ -45,7 +45,8 @@ std::optional<Tracer::Argument> Tracer::argument_of(const Node& value, const Sha
   if (!is_starred && !(is_keyword && argument.keyword.empty())) return argument;
   if (shape.path.empty()) return std::nullopt;
   const Part& part = shape.path.back();
-  if (is_keyword != (part.form == Part::Form::kOfDict) || (is_keyword && part.name.empty()))
+  if (is_keyword != (part.form == Part::Form::kOfDict) || (is_keyword && part.name.empty()) ||
+      part.position == Part::kAnywhere)
     return std::nullopt;
   is_keyword ? void(argument.keyword = part.name) : void(argument.position += part.position);
   argument.shape = shape.inside();
@@ -116,6 +117,10 @@ bool Tracer::follow_to_field(const Argument& argument, const Node& type) {
 bool Tracer::follow_result(const Node& value, const Shape& shape) {
   const Node& function = value.enclosing_scope();
   const Nodes callers = job_.callees_.callers_of(function);
+  if (is_cached_property(function)) {
+    if (!shape.is_fresh()) trace.hooks.emplace(&value, FlowHook::kResult);
+    return bind(SourceVariable::attribute(function.word("name")), shape);
+  }
   if (function.scope->generator || function.kind == Syntax::kAsyncFunctionDef ||
       (callers.empty() && (!shape.path.empty() || function.word("name").starts_with("__")))) {
     return false;
@@ -143,23 +148,59 @@ bool Tracer::follow_into_display(const Node& value, const Shape& shape) {
   return lodge(value, display, shape.within(std::move(part)));
 }
 
-// A collection that would only be filled there might as well be real from the start.
-bool Tracer::lodge(const Node& value, const Node& container, const Shape& shape) {
-  if (shape.path.size() > kDeepestContainer) return false;
-  if (!has_taken_out_ && !shape.is_fresh()) {
-    const auto [known, is_new] = job_.is_worth_lodging_.try_emplace(&value);
-    if (is_new) {
-      Tracer trial(job_);
-      trial.has_taken_out_ = false;
-      trial.reach(container, {kStandIn, {shape.path.back()}});
-      const auto fills = [](const auto& hook) { return hook.second == FlowHook::kReal; };
-      known->second = *trial.has_taken_out_ || std::ranges::none_of(trial.trace.hooks, fills);
-    }
-    if (!known->second) return false;
-  }
-  is_proved_ &= container.parent->kind == Syntax::kAssign;
-  reach(container, shape);
+// <small> checks that the result is.
+bool Tracer::follow_into_comprehension(const Node& value, const Shape& shape) {
+  const bool is_paired = value.parent->kind == Syntax::kTuple && value.parent->type.empty();
+  const Node& yield = is_paired ? *value.parent->parent : *value.parent;
+  if (yield.kind != Syntax::kYield || shape.is_fresh()) return false;
+  const Node& whole = yield.enclosing_scope();
+  const bool is_value = is_paired && &value == value.parent->list("elts").back();
+  if (whole.kind != Syntax::kListComp && !is_value) return false;
+  const Part part = is_value ? Part{Part::Form::kOfDict} : Part{.position = Part::kAnywhere};
+  if (shape.path.size() + 1 >= kDeepestContainer || !lodge(value, whole, shape.within(part)))
+    return false;
+  trace.hooks.emplace(&whole, FlowHook::kSmall);
   return true;
+}
+
+// <store> checks that the container is small, and that only its variable has it. For the statement
+// it gives the value a real collection's place otherwise.
+bool Tracer::follow_into_store(const Node& statement, const Shape& shape) {
+  if (shape.is_fresh()) return true;
+  const Store store = *store_in(statement);
+  const Shape listed = shape.within({.position = Part::kAnywhere});
+  const auto keep = [&](Tracer& tracer, const Shape& in_list) {
+    if (store.key == nullptr) return tracer.bind(*store.container, in_list);
+    return tracer.bind(*store.container,
+                       in_list.inside().within({Part::Form::kOfDict, 0, literal_name(*store.key)}));
+  };
+  if (!is_worth_lodging(*store.value, listed, keep) || !keep(*this, listed)) return false;
+  is_proved_ = false;
+  trace.stores.insert(&statement);
+  return true;
+}
+
+// A collection that would only be filled there might as well be real from the start.
+bool Tracer::is_worth_lodging(const Node& value, const Shape& shape,
+                              const std::function<bool(Tracer&, const Shape&)>& go_on) const {
+  if (shape.path.size() > kDeepestContainer) return false;
+  if (has_taken_out_ || shape.is_fresh()) return true;
+  const auto [known, is_new] = job_.is_worth_lodging_.try_emplace(&value);
+  if (!is_new) return known->second;
+  Tracer trial(job_);
+  trial.has_taken_out_ = false;
+  const auto fills = [](const auto& hook) { return hook.second == FlowHook::kWithin; };
+  return known->second = go_on(trial, {kStandIn, {shape.path.back()}}) &&
+                         (*trial.has_taken_out_ || std::ranges::none_of(trial.trace.hooks, fills));
+}
+
+bool Tracer::lodge(const Node& value, const Node& container, const Shape& shape) {
+  const auto go_on = [&](Tracer& tracer, const Shape& whole) {
+    tracer.reach(container, whole);
+    return true;
+  };
+  is_proved_ &= container.parent->kind == Syntax::kAssign;
+  return is_worth_lodging(value, shape, go_on) && go_on(*this, shape);
 }
 
 bool Tracer::take_out(const Node& part, const Shape& container) {
@@ -168,18 +209,25 @@ bool Tracer::take_out(const Node& part, const Shape& container) {
   return true;
 }
 
-// Nothing that changes a container is followed, so it stays small, and its parts stay in place.
+// Only a store may change a container, so it stays small, and its parts stay in place.
 bool Tracer::follow_container(const Node& value, const Shape& shape) {
   const Node& user = *value.parent;
   const Part& part = shape.path.back();
   const bool is_dict = part.form == Part::Form::kOfDict;
   if (value.role == "test" || user.kind == Syntax::kExpr || user.word("op") == "Not") return true;
   if (value.role == "iter") return is_dict || bind_turns(value, shape);
+  const Node& statement = user.role == "func" ? *user.parent->parent : *user.parent;
+  if (const auto store = store_in(statement); store && store->container == &value) {
+    if (user.role == "func" && !job_.callees_.of(*user.parent).empty()) return false;
+    trace.stores.insert(&statement);
+    return true;
+  }
   switch (user.kind) {
     case Syntax::kSubscript:
       if (value.role != "value" || user.word("ctx") != "Load") return false;
       // Any other index of a sequence might be a slice.
-      if (!is_dict && user.at("slice").kind != Syntax::kConstant) return false;
+      if (!is_dict && user.at("slice").kind != Syntax::kConstant)
+        reach(user, shape.inside().within({.position = Part::kAnywhere}));
       return !may_be_at(part, user.at("slice")) || take_out(user, shape);
     case Syntax::kAttribute:
       if (part.form != Part::Form::kOfNamedTuple)

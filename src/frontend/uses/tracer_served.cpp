@@ -54,7 +54,8 @@ bool Tracer::is_served(const Node& value, Marks marks) {
       reach(user, {kStandIn});
       return note(Use::kWhole);
     case Syntax::kCall:
-      return value.role == "args" && (follow_update_call(user) || follow_into_library(user));
+      return value.role == "args" &&
+             (follow_update_call(user) || follow_into_builtin(value) || follow_into_library(user));
     default:
       return false;
   }
@@ -157,6 +158,27 @@ void Tracer::follow_groups(const Node& view, bool with_keys, Marks marks) {
   const Scoped inside(is_in_value_, true);
   if (target != nullptr && is_local(*target) && bind(*target, {marks_inside(marks)}))
     trace.hooks.emplace(&view, FlowHook::kGroups);
+}
+
+bool Tracer::follow_into_builtin(const Node& value) {
+  const Node& call = *value.parent;
+  const Nodes given = call.list("args");
+  const std::string& name = call.at("func").word("id");
+  if (&value != given[0] || !job_.callees_.is_builtin(call.at("func"))) return false;
+  // Only a loop of some kind gets what `__iter__` returns.
+  if (name == "iter" && given.size() == 1 && call.parent->kind == Syntax::kReturn &&
+      call.enclosing_scope().word("name") == "__iter__") {
+    return note(Use::kWhole);
+  }
+  // The job's own classes could look at more than its type.
+  const auto is_librarys = [&](const Node* type) { return job_.callees_.is_librarys(*type); };
+  if (name != "isinstance" || given.size() != 2 ||
+      !std::ranges::all_of(
+          given[1]->kind == Syntax::kTuple ? given[1]->list("elts") : given.last(1), is_librarys)) {
+    return false;
+  }
+  trace.hooks.emplace(&value, FlowHook::kKind);
+  return true;
 }
 
 bool Tracer::follow_into_library(const Node& call) {

@@ -104,6 +104,13 @@ void SourceVariables::note_exposure(const Node& node) {
       (!node.word("asname").empty() || node.enclosing_scope().kind != Syntax::kModule)) {
     exposed_.insert(SourceVariable::global(node.word("name")));
   }
+  // A pickle of a stand-in loads as the real collection, but has other bytes.
+  const auto is_pickle = [](std::string_view name) { return among(name, {"pickle", "_pickle"}); };
+  if (is_pickle(node.word("name")) || is_pickle(node.word("module")) ||
+      (is_text(&node) && node.role == "args" && node.parent->at("func").is_name("__import__") &&
+       is_pickle(text_of(node.constant)))) {
+    exposed_forms_.insert(kAttribute);
+  }
   const std::string_view word = word_of(node);
   if (among(word, {"f_locals", "__closure__", "getclosurevars", "getargvalues",
                    "getgeneratorlocals", "_getframe", "currentframe"})) {

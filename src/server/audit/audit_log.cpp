@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "jobs/sha256.h"
 #include "server/audit/audit_file.h"
 #include "server/audit/audit_line.h"
 #include "server/http/access.h"
-#include "server/sha256.h"
 
 namespace chunkwise {
 namespace {

@@ -226,12 +226,11 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
   const auto send = point.take_part;
   std::optional<ResultPart> last_sent;
   ResultDigest digest(env_);
-  SavedDigest saved(env_);
+  SavedDigest saved;
   Age age{job.started, job.summary.id};
   const absl::Cleanup collected = [&] { collecting_.erase(age); };
   point.take_part = [&](ResultPart part) -> Task<> {
-    if (job.request->save_as && !part.schema.columns.empty())
-      co_return co_await saved.add(std::move(part));
+    if (job.request->save_as && !part.schema.columns.empty()) co_return saved.add(part);
     if (part.first) collecting_.erase(age);
     if (part.outcome_bytes > 0) {
       // It comes all at once, so it may not pass one that is on its way.

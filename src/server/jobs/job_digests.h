@@ -4,7 +4,7 @@
 
 #include "base/result_part.h"
 #include "io/env.h"
-#include "server/sha256.h"
+#include "jobs/sha256.h"
 
 namespace chunkwise {
 
@@ -23,20 +23,15 @@ class ResultDigest {
   std::shared_ptr<Sha256> digest_ = std::make_shared<Sha256>();
 };
 
-// Of the records that a job saves. It adds up a digest of each, so it is the same however the plan
-// has ordered them and cut them into parts.
+// Of the records that a job saves (jobs/saved_digest.h).
 class SavedDigest {
  public:
-  explicit SavedDigest(Env& env) : env_(env) {}
-
-  // Throws kInvalidInput.
-  Task<> add(ResultPart part);
+  void add(const ResultPart& part);
   // Empty unless it has had the whole result.
   std::string finish() const;
 
  private:
-  Env& env_;
-  std::array<uint64_t, 4> sum_{};
+  RecordsDigest sum_{};
   bool is_whole_ = false;
 };
 

@@ -1,7 +1,7 @@
 #include "server/routes/client_numbers.h"
 
 #include "cluster/state/state.h"
-#include "server/sha256.h"
+#include "jobs/sha256.h"
 
 namespace chunkwise::routes {
 namespace {

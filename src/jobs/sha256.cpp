@@ -1,4 +1,4 @@
-#include "server/sha256.h"
+#include "jobs/sha256.h"
 
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
