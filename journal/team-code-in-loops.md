@@ -45,7 +45,27 @@ Not one missing feature for each spelling, but four causes.
 - I took the class flow (Steensgaard's sets) to be good enough for operators. It joins numbers with the objects that share a tuple with them, which would put a type test before every `+`. Special methods go by the inference alone.
 - An independent tester (a model) found three wrong answers in the first version, in 110 cases. A call that raises leaves no entry in a cache, so its key went unchecked. `max(a, b, key=len)` returns the table itself.
   And making every combination of a `Flag` ahead of time lets `F(3.0)` succeed where CPython raises. Each now has a case in `tests/differential/team_code.txt`.
+- Its next round found a dict subclass's `__missing__` skipped where the dict had passed through a register, and a refill under an outer loop's iterator. Inlining `+` also laid bare an older bug,
+  [wrong-1503](bugs/wrong-1503-entries-that-start-from-one-object.md).
+- **Inlining by the inference's answer need not end.** After an unknown step every value may be any object, so each `+` inside an inlined `__add__` got a branch for each class too. The second seed of
+  `random_protocols.py` never finished planning. A receiver that may be anything now gets no inlined operator, and a loop gets at most 48. Holding operators back until the calls were resolved was tried, and is not needed beside those.
+  Such a loop still plans slowly: the worst of 45 seeds took 80 attempts and 2 s on a busy machine, since each stop lowers it anew.
 
 ## Measured
 
 Of those 63 jobs, 36 were parallel and native after the special methods, births, shared names, loggers and caches; 42 after flags and first uses; and 52 after copies, choices and handlers.
+Of 49 harder jobs that I wrote next, 16 were so at first sight, and 27 after those last three. All of these were then tuned to, so they are no estimate for unseen code.
+
+Of the tester's jobs, these went from the Python engine or the driver to parallel native code, with CPython's answer on 300,000 records: `velocity_account`, `subnet_cached`, `with_logging`, `pd_timestamp_cut`, `watch_values`,
+`fx_series`, `limit_loc`, `pd_isna`, `np_digitize` and `sweep_linspace`. The machine was too busy for their times to mean much.
+
+## Not done, and what comes next
+
+- **Rings.** Union-find is `partly`, with its ordered part native. On a million edges, int keys took 0.12 s of processor time (CPython 0.22 s). Keys such as `("a", account)` took 2.2 s (CPython 1.2 s), which breaks the
+  bound of 1.5 times CPython. The profile is flat: about half of the driver's time seems to go into handing the state on (to values, encoded, sealed, and to Python; 52 MB of results in 11 rounds), and the rest into hashing tuples.
+  Keep the consumer's state in the engine until the end, and give each tuple key a number in the pieces. A recursive `find` runs in the Python engine.
+- **One `Effects`.** `Survey`, `AtRefusal` and the plain `Taint` remain. Everything here asks the sound `Survey`. Once refused steps have become stops the modes agree, so only the callers that come before `normalize` need a
+  decision when the default is turned round. Each attempt of the lowering builds two or more surveys, which could be one.
+- **Still in the driver:** `__getattr__`, descriptors, `cached_property` or `itertools.count` on an object that the loop makes, `lru_cache` on a method, `@contextmanager`, `singledispatch`, `SimpleNamespace(...)` and `vars()` in a loop, `ChainMap`,
+  a subclass of `dict` or an `array` for each key, keys with their own `__hash__`, a loop over a `frozenset`, and `0 | flag`.
+- **Parallel, but in the Python engine:** a special method that a sort or a key function calls, `np.log10`, and `np.mean` of a list. `pd.Timestamp(t.ts).floor(...)` as a key timed out.

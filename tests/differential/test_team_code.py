@@ -8,6 +8,7 @@ import pathlib
 import re
 
 import pytest
+import random_protocols
 import tables
 from harness import check
 
@@ -34,3 +35,8 @@ def test_dict_with_keywords_is_a_display():
     job = "def job(txns): return [dict(id=t.txn_id, big=t.declined) for t in txns if t.declined]"
     run = check(job, cuts=(300,))
     assert run.engines == {"native"} and "builtins.dict" not in run.programs[0]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_objects_with_special_methods(seed):
+    random_protocols.check(random_protocols.write(seed), seed)

@@ -38,6 +38,16 @@ bool may_go_by_identity(const Instruction& instruction, const Class& type, bool 
                                       Operation::kStr, Operation::kRepr}));
 }
 
+// False only where the instruction is known to ask its operands something else.
+bool may_ask_for(const Instruction& instruction, std::string_view method) {
+  const Op op = instruction.op;
+  if (op == Op::kFormat) return is_among(method, "__str__ __repr__ __format__");
+  const bool tests_truth =
+      op == Op::kIf || (op == Op::kUnary && instruction.name.has(kTestsTruth)) ||
+      (op == Op::kCallLibrary && among(instruction.name, {Operation::kBool, Operation::kLen}));
+  return !tests_truth || is_among(method, "__bool__ __len__");
+}
+
 bool is_question(std::string_view method) {
   return is_among(method,
                   "__str__ __repr__ __format__ __bool__ __len__ __hash__ __eq__ __ne__ __lt__ "
@@ -251,6 +261,7 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
                             (op == Op::kCallLibrary &&
                              !among(instruction_->name, {Operation::kBool, Operation::kLen}));
       if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
+      if (!may_ask_for(*instruction_, name)) continue;
       const Function& function = loop_.program.functions[method];
       std::vector<Abstract> arguments(function.captures + function.parameters, operands);
       for (size_t i = 0; i < arguments.size(); ++i) {

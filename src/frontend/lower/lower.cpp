@@ -349,7 +349,17 @@ void Lowerer::check_receivers() {
   if (program_.classes.empty()) return;
   ClassFlow flow(result_.lowered);
   decltype(assumptions_.receivers) found;
+  std::map<FunctionIndex, std::vector<analysis::Abstract>> registers;
+  // As all is that an unknown step has reached, such as a call that is not inlined yet.
+  const auto may_be_anything = [&](const Site& site) {
+    if (!registers.contains(site.function))
+      registers[site.function] = flow.survey().registers_of(site.function);
+    return (registers[site.function].at(site.receiver).kinds & analysis::kScalars) ==
+           analysis::kScalars;
+  };
+  std::set<CallPath> unknown;
   for (const Site& site : sites_) {
+    if (is_operator(site.member) && may_be_anything(site)) unknown.insert(site.path);
     // A guess would put a test of the class before every operator.
     auto [classes, rest] = is_special(site.member) && site.member != "__dataclass_fields__"
                                ? flow.inferred(site.function, site.receiver)
@@ -373,7 +383,9 @@ void Lowerer::check_receivers() {
     }
     others = {others.none || rest.none, others.other || rest.other};
   }
-  std::erase_if(found, [](const auto& entry) { return entry.second.first.empty(); });
+  std::erase_if(found, [&](const auto& entry) {
+    return entry.second.first.empty() || unknown.contains(entry.first);
+  });
   const auto address = [](const py::object& type) { return type.ptr(); };
   const auto same = [&](const auto& left, const auto& right) {
     return left.first == right.first && left.second.second == right.second.second &&

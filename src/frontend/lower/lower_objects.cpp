@@ -14,6 +14,9 @@
 namespace chunkwise {
 namespace {
 
+// Far fewer are worth it once a class keeps its methods, since the loop is then not native.
+constexpr size_t kMostOperators = 48;
+
 bool has_defaults(const Node& function) {
   const Node& parameters = function.at("args");
   return !parameters.list("defaults").empty() || !parameters.list("kw_defaults").empty();
@@ -100,6 +103,12 @@ bool is_docstring(const Node& statement) {
 }
 
 }  // namespace
+
+bool is_operator(const std::string& method) {
+  return is_special(method) &&
+         !among(method, {"__call__", "__contains__", "__dataclass_fields__", "__delitem__",
+                         "__exit__", "__getitem__", "__iter__", "__setitem__"});
+}
 
 Operand Lowerer::attribute(const Operand& object, const std::string& name, const Node* site) {
   if (object.form == Form::kRecord) {
@@ -323,6 +332,7 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
                           const Typed& typed, const Typed& otherwise) {
   if (receiver.form != Form::kRegister) return otherwise(receiver);
   if (receiver.object) return typed(receiver);
+  if (!assumptions_.dispatches_operators && is_operator(member)) return otherwise(receiver);
   CallPath path = here_->path;
   path.insert(path.end(),
               {site != nullptr ? site : call_site_, &*assumptions_.members.insert(member).first});
@@ -331,6 +341,12 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
   if (found == assumptions_.receivers.end()) return otherwise(receiver);
 
   const auto& [types, rest] = found->second;
+  if (is_operator(member) &&
+      (operators_dispatched_ += types.size()) >
+          (assumptions_.asked.empty() ? kMostOperators : kMostOperators / 4)) {
+    assumptions_.dispatches_operators = false;
+    outdated_ = true;
+  }
   // None has a truth, a text and equality too.
   const bool serves_none =
       among(member, {"__bool__", "__len__", "__eq__", "__ne__", "__str__", "__repr__"});

@@ -32,6 +32,8 @@ struct Assumptions {
   std::set<PyObject*> uncopied;  // Containers for which a plain copy will not do (containers.h).
   std::map<PyObject*, py::object> flags;  // By class: all its combinations, by their bits.
   bool raises_own = false;                // One of the job's exceptions may be really raised.
+  // Where the inference knows little, any operand may be any object, and inlining would not end.
+  bool dispatches_operators = true;
   Names set_unseen;            // Attributes that are assigned by code that is not inlined.
   bool has_operators = false;  // Some class has a special method.
   bool catches = false;        // Some try statement may be around a function that is not inlined.
@@ -50,6 +52,9 @@ struct Assumptions {
 };
 
 bool is_logger(py::handle object);  // One that has only the library's code.
+
+// Whether an instruction can call the special method too, so that it need not be inlined.
+bool is_operator(const std::string& method);
 
 class Lowerer {
  public:
@@ -465,6 +470,7 @@ class Lowerer {
   bool defaults_dropped_ = false;
   std::string unusable_;  // Why the result would be wrong, if it would.
   size_t statements_ = 0;
+  size_t operators_dispatched_ = 0;
 
   std::deque<Activation> activations_;
   std::vector<const Activation*> inlining_;
