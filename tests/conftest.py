@@ -32,7 +32,7 @@ def pytest_xdist_make_scheduler(config, log):
 # Differential cases that are right, but do not split with the `sum` of 3.12.
 UNSPLIT = """exception_inside_a_consumer helper_that_may_leave_a_local_unbound
     key_with_a_generator_beside_a_try key_with_a_generator_in_a_try loop_over_a_sorted_list
-    operator_with_a_generator_in_a_try recursion_with_a_generator_in_a_try""".split()
+    recursion_with_a_generator_in_a_try""".split()
 
 
 def pytest_itemcollected(item):
