@@ -226,6 +226,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [The history checker has several users, and back-fills](history-users-and-back-fills.md)
 - [Histories with cut links, lazy collections and large shuffles](histories-with-cut-links.md)
 - [Histories with nodes that are left behind](histories-past-a-minority.md)
+- [Crossing one morning's new mechanisms](crossing-new-mechanisms.md)
 - [Updates, tags, purges, backups, streams and long jobs, together under faults](features-together-under-faults.md)
 - [Checking counts, heads, samples and failing records](checking-counts-and-samples.md)
 - [Fuzzing the decoders](fuzzing.md)

@@ -93,6 +93,13 @@ A second reader (a model), who wrote none of the following changes, judged them 
 | `test_a_unit_that_would_expire_every_record…` has an old time for 0 | fair: 0 has cases of its own |
 | the simulator has more kinds of fault | every seed's run changed, and the older faults are drawn a little less often. No bound is wider |
 
+A second reader (a model) ran two changes to [the measure of stalls](bugs/test-7-a-stall-that-was-the-kernel-s.md#memory-that-the-host-had-taken-back) on a small program, beside the older measure.
+
+| change | verdict |
+|---|---|
+| large copies count for at most 4 ns a byte | as strict on a healthy machine: a copy of 200 MiB into fresh memory counted for all of its 179 ms |
+| a long turn's page faults were priced too | **looser, and since removed.** Each MiB of fresh memory hid 20 ms of system calls: 100 ms of them with 4 MiB counted as 25, and 200 ms with 10 MiB as 42. Work outside the kernel counted in full |
+
 ## Left open
 
 - **`test_a_later_purge_does_not_hide…`** failed in one of two runs of all cluster tests on a busy machine: the node answered a count while its disk was stuck. The cause is not known, nor whether it still had the record.

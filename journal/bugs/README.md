@@ -723,6 +723,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 ## A stand-in or a model did not act as the real thing
 
+- [wrong-1504: An argument runs before a missing `append` is noticed](wrong-1504-an-argument-ran-before-a-missing-append.md)
 - wrong-7: [A zip with a second table's list mixed up records](wrong-7-zip-with-a-second-table.md)
 - wrong-8: [Regular expressions missed matches](wrong-8-regular-expressions-miss-matches.md)
 - wrong-17: [A record in a job was no dict](wrong-17-records-are-not-dicts.md)

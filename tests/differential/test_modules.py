@@ -236,3 +236,9 @@ def test_a_returned_generator_of_rows_stays_in_the_cluster():
     run = harness.split(job("return (dict(id=t.seq) for t in txns)"), table, threshold=0)
     assert harness.as_the_client_loads(run.value) == [{"id": t.seq} for t in table.records()]
     assert run.collections and not fills(run), run.collections
+
+
+@pytest.mark.known_issue("wrong-1504", raises=AssertionError)
+def test_a_missing_append_is_noticed_before_its_argument_runs():
+    make = "def make(txns):\n print('made')\n return [t.seq for t in txns]\n"
+    moved.run_of(job("xs = (); xs.append(make(txns)); return len(xs[0])", make), {})
