@@ -74,21 +74,23 @@ RoundResult result_of(Answer answer) {
 
 const catalog::Catalog& Spans::of(const ClusterView& view, TableId table) {
   const Layout& layout = view.layout();
-  const Epoch version = view.dead_cells().empty() ? layout.spans_version() : layout.version();
-  if (version_ != version || dead_cells_ != view.dead_cells()) {
+  if (version_ != layout.spans_version() || dead_cells_ != view.dead_cells()) {
     catalogs_.clear();
-    version_ = version;
+    version_ = layout.spans_version();
     dead_cells_ = view.dead_cells();
   }
   if (const auto found = catalogs_.find(table); found != catalogs_.end()) return found->second;
   std::vector<catalog::Chunk> spans;
-  for (const Range* range : layout.ranges_in(table)) {
-    const catalog::Holders cell{view.home_of(*range).cell.value};
+  for (const Span& span : layout.spans_of(table)) {
+    // As ClusterView::home_of.
+    const auto live =
+        std::ranges::find_if(span.cells, [&](CellId id) { return !dead_cells_.contains(id); });
+    const catalog::Holders cell{(live != span.cells.end() ? *live : span.cells.front()).value};
     if (spans.empty() || spans.back().holders != cell) {
-      spans.push_back({catalog::ChunkSize::kSpan, range->keys, 0, cell});
+      spans.push_back({catalog::ChunkSize::kSpan, span.keys, 0, cell});
     }
-    spans.back().keys.end = range->keys.end;
-    spans.back().cost += 1;
+    spans.back().keys.end = span.keys.end;
+    spans.back().cost += static_cast<double>(span.ranges);
   }
   return catalogs_.emplace(table, std::move(spans)).first->second;
 }

@@ -357,6 +357,44 @@ TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
   EXPECT_EQ(layout.spans_version(), Epoch{51});
 }
 
+TEST_F(State, AFrozenStateIsSavedAsItWas) {
+  commit(chunk(1));
+  const Bytes before = state.save();
+  const std::function<Bytes()> frozen = state.freeze();
+  run(SplitRange{range().id, range().version, {Key{"m"}}});
+  run(DropTable{kTable});
+  EXPECT_EQ(frozen(), before);
+}
+
+TEST_F(State, GivingUpDropsNoUnvouchedWrite) {
+  const auto unvouched = [](uint64_t sequence) {
+    CommitChunk command = chunk(sequence);
+    command.is_unvouched = true;
+    return command;
+  };
+  GiveUpRanges give_up{kTable, {{range().id, range().version, KeySet::all()}}};
+  give_up.checked = epoch();
+  commit(unvouched(1));
+  EXPECT_EQ(run(give_up).refusal, ErrorCode::kStale);
+
+  give_up.checked = epoch();
+  give_up.kept = {chunk(9).chunk};
+  const std::vector together{encode_command(give_up), encode_command(unvouched(2))};
+  const std::vector<Bytes> replies = state.apply({epoch().next()}, together);
+  EXPECT_FALSE(decode<CommandResult>(replies[0]).refusal);
+  EXPECT_EQ(decode<CommandResult>(replies[1]).batches.at(0).fate, BatchFate::kExpired);
+
+  state.restore({epoch()}, state.save());
+  ASSERT_TRUE(state.awaits_next_epoch());
+  const Epoch next = commit(unvouched(3)).epoch;
+  std::vector<ChunkRef> last;
+  for (const CommittedChunk& each : state.chunks() | std::views::drop(1)) {
+    last.push_back(each.ref());
+  }
+  EXPECT_EQ(last, (std::vector<ChunkRef>{{ChunkId{9}, next}, {ChunkId{3}, next}}));
+  EXPECT_EQ(commit(unvouched(2)).fate, BatchFate::kExpired);
+}
+
 TEST_F(State, ALateJoinDoesNotOustANewerOne) {
   run(JoinNode{"n1", "", Incarnation{12}, Incarnation{1}, 32});
   EXPECT_EQ(run(JoinNode{"n1", "", Incarnation{11}, Incarnation{1}, 32}).refusal,
