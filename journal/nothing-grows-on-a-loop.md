@@ -11,6 +11,18 @@
 | the feed | 243 MB a second from the followers, mostly ids of touched ranges | a relay asks for those only when a chunk is missing |
 | a relay's pause between rounds, and its gap between offers | 127 and 400 ms | they were set for one core behind a tunnel. They now shrink with the node's cores, to an eighth |
 
+The times are the reviewer's. **None was measured again at 400,000 ranges.** With 250 cells in the simulator, the followers now send 39 MB a second, and an empty job takes 91 ms in the median, against the reviewer's 238 and a target of 50.
+That job had cold connections, and the followers were half busy with 500 relays' feeds.
+
+## What still grows
+
+- Saving encodes the untrimmed chunks and changes on the loop, and copies the finished state once. A starting node decodes the layout in one turn.
+- Counting a span's ranges steps through their index, without reading them.
+- Planning a shuffle (`exchange/routes.cpp`) gives every sender a whole route: 50 to 141 ms on 8,000 nodes. Heads could plan their cells' parts.
+- Every relay reads the feed for itself, and every offer goes to all relays.
+- **The simulator cannot hold 8,000 nodes with 400,000 ranges.** Each node has its own layout of 140 MB. Sharing ranges between nodes is now possible, but each would still decode 45 MB, so it also needs a way to hand a layout over unencoded.
+  Nor does it run the audit record or the jobs' backups.
+
 ## Options that were not built
 
 | for | option | why not |

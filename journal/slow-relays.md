@@ -75,4 +75,19 @@ becomes a suspect, and jobs wait up to 4.7 s.
 **At an eighth of its speed the same failure shows, and it is not the write path's.** Within 5 s no write commits, and no relay has yet been replaced, but the cell's queues go on growing to 3 s. In each half second
 its 29 nodes then send 1,300 messages for shares of jobs, 900 asking after orders, 900 for pings, and 50 for deliveries. Pings time out, so every holder counts as silent, and `jobs/gather.cpp` asks another for each silent or stuck one.
 Unlike those for slow holders, these hedges have no budget, and ten more jobs arrive each second. The simulator's one queue, in which a ping overtakes nothing, makes it worse than machines would.
-With batches of 4 kB, 10 s of that made writes and jobs wait up to 27 s, and 24 s with this entry's changes switched off. Both recovered, and every answer was exact. The cure to try is one budget for all of a cell's hedges. It is not built.
+With batches of 4 kB, 10 s of that made writes and jobs wait up to 27 s, and 24 s with this entry's changes switched off. Both recovered, and every answer was exact.
+
+**Blaming the jobs' hedges was a wrong guess.** `simulate_scale 80 writes slow-cell --direct-nodes 2 --batches 100 --patience 2` shows the stall in a minute. Each row is one seed, after writes had stopped vouching.
+
+| | longest write, s | longest job |
+|---|--:|--:|
+| as it is | 11.7 | 11.2 |
+| a head hedges nothing until half of its holders have answered, for at most 5 s / without a limit | 16.6 / 16.2 | 15.3 / 15.4 |
+| a driver waits 2, 6, 14 s before each further head | 14.0 | 12.7 |
+| both | 14.0 | 14.2 |
+| **no writes** | | **1.4** |
+| **no jobs** | **9.0** | |
+
+So writes alone do it, and none of those changes was kept. The slow relays get more offers and pulls than they can take. Pings to them go unanswered, so nodes pull from a second and a third, which have no offers and fetch from every holder.
+Heartbeats wait in the same queues, the nodes become suspects, and writes are refused for lack of a majority. That order is read from the counts of messages, not traced.
+Credit comes too late, as its window opens at 24 MiB and is in bytes, while these relays are short of messages. Next to try: heartbeats and pings that overtake in the simulator as they do on a real node, and a window in chunks.

@@ -44,7 +44,18 @@ The stock batch has only 64 records, which understates the old cost. "After" als
 | its peers | 50 | 3 | 72 | 3 |
 | with ten jobs a second | 45 / 122 | 31 / 88 | 101 / 455 | 48 / 133 |
 
+With 250 cells of four nodes, messages at a tenth of the cost and 500 records a batch, writes take 27 / 45 ms, with or without jobs. That stands in for 8,000 nodes.
+Jobs on 500 nodes went from 134 to 199 ms in the median. Vouching had opened the connections that they use, which I take for the cause, but I did not run a longer phase.
+
+## The rest of a batch's path
+
+On 32 processes at 20 batches a second, a batch's messages went from 92 to 60. Of those, 31 are pulls and their answers, which are paced by time and so cost less for each batch at a higher rate. 13 are the log's, 5 store the chunk,
+and 8 are the feed and relays' reports. **Processor time showed no gain that could be told from noise:** 63 and 37 ms a batch before, and 52 and 34 after, on a busy machine. The floor is about 3.
+A profile had 58% in the kernel, much of it in the `stat` calls with which every node watches the standard library, writes or none. No function of the write path had over 1.1%, apart from copying and allocating at 7%.
+On one-core nodes the next gain is the leader's: four of its nine messages for an entry only tell followers of the commit, which the next entry would do.
+
 **Tests.** `tests/ingest/kept_writes_test.cpp`; its test under load passed 400 seeds. Half of the simulator's scenarios now ask no holder for any put, and those that give up ranges keep their writes.
 On 24 processes, 13 were killed and wiped under a writer. It had 49 more batches acknowledged, two ranges were given up in 0.5 s, and every record of the 49 was there.
+An independent tester (a model) lost 6 or 7 of 12 disks 19 times, under puts, deletes, updates and loads and with a kill or pause during the give-up. All 98,000 keys that were last written after a loss were exact.
 
 **What is left.** Updates still cost what every write did. They could go unvouched at the price of a weaker promise, since the update of a lost record is lost with it.

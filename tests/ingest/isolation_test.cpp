@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "ingest/chunk_calls.h"
+#include "ingest/relay.h"
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {
@@ -197,6 +198,31 @@ TEST_F(ChunkOnDeadNodes, OtherLayoutsThanTheWritersMissNoneOfItsRanges) {
     EXPECT_TRUE(keys.contains(key(2)) && keys.contains(key(360)));
     EXPECT_EQ(keys.contains(key(101)), each == &older);
   }
+}
+
+using BriefFeed = TestCluster;
+
+TEST_F(BriefFeed, ARelayStillSaysWhichRangesAMissingChunkHas) {
+  settings.cluster.direct_nodes = 0;
+  start(5);
+  create_table({100, 200});
+  const std::set<RangeId> ends{layout().range_at(table, key(0)).id,
+                               layout().range_at(table, key(200)).id};
+  const ChunkInfo never_stored{.id = ChunkId{77},
+                               .bytes = 10,
+                               .expiry = kLastEpoch,
+                               .holders = {id_of(1)},
+                               .bounds = {{table, {key(1), key(201)}}},
+                               .touched = {layout(), ends, layout().ranges().back().first}};
+  const Epoch epoch = on(0, [&](StoreNode& store, Time end) {
+                        return store.client().submit(
+                            CommitChunk{never_stored, {}, {{table, {WriterId{9}, 1}}}, 100}, end);
+                      }).epoch;
+  const Pull pull{id_of(0), TableKeys({{table, {KeyInterval()}}}), epoch.previous()};
+  const Pull::Reply reply =
+      on(0, [&](StoreNode&, Time) { return machine(0).env().rpc().call(address(4), pull, 5s); });
+  const auto delivery = decode<Delivery>(unsqueeze(reply.value()));
+  EXPECT_EQ(std::get<CommittedChunk>(delivery.writes.at(0).content).info.touched.listed(), 2U);
 }
 
 TEST(TouchedRanges, TellsRangesApartWhateverTheirIds) {
