@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "io/env.h"
@@ -19,12 +20,15 @@ class Deliveries {
   Task<Answer> deliver(Address to, std::function<Task<Answer>(uint64_t name)> send);
   // The other end.
   Task<Answer> serve(uint64_t name, Task<Answer> work);
+  // The node was silent, and is no longer. So it is asked at once about the orders that are open.
+  void note_return(const Address& node) { returns_[node].wake_all(); }
 
  private:
-  Task<> until_missing(Address at, uint64_t name);
+  Task<bool> is_missing(Address at, uint64_t name);
 
   Env& env_;
   std::multiset<uint64_t> serving_;
+  std::map<Address, WaitList> returns_;
   Service service_{env_.rpc()};
 };
 

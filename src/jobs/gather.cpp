@@ -203,7 +203,11 @@ class Gathering {
   }
 
   void note_silence(Request& request) const {
-    if (!peers_.is_silent(request.node)) return request.silent_since.reset();
+    if (!peers_.is_silent(request.node)) {
+      const NodeInfo* node = request.silent_since ? view_.layout().node(request.node) : nullptr;
+      if (node != nullptr) context_.deliveries.note_return(node->address);
+      return request.silent_since.reset();
+    }
     request.silent_since = request.silent_since.value_or(env_.now());
     request.was_lost |= env_.now() - *request.silent_since > context_.settings.silence_limit;
   }
