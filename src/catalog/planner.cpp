@@ -139,8 +139,6 @@ class Dealer {
         keep_whole_(policy.keep_whole),
         demands_(number_holders(chooser)) {
     const double fair_share = chooser.total / std::max<double>(1, holders_.size());
-    is_for_all_ = nearest_ && fair_share > policy.least_share;
-    if (is_for_all_) nearest_.reset();
     slack_ = std::max(policy.least_share, kTolerance * fair_share);
     std::vector<Quotas::Load> loads;
     std::optional<size_t> nearest;
@@ -148,6 +146,11 @@ class Dealer {
       if (holder == policy.nearest) nearest = loads.size();
       loads.push_back(policy.load_of ? policy.load_of(holder) : Quotas::Load());
     }
+    if (nearest_ && fair_share > policy.least_share && !loads.empty()) {
+      const auto [least, most] = std::ranges::minmax(loads, {}, &Quotas::Load::backlog);
+      is_for_all_ = most.backlog - least.backlog <= fair_share;
+    }
+    if (is_for_all_) nearest_.reset();
     if (!give_to_few(demands_, loads, nearest, policy.most_for_few, policy.entry_cost)) {
       give_each_busy_group_to_one(demands_, loads, policy.most_for_few);
       // One round does not try to level queues that are far longer than its shares.
