@@ -39,6 +39,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Commits skip the relays, slow relays are replaced, and credit is a backstop](slow-relays.md)
 - [A write whose cost does not grow](vouching-at-any-size.md)
 - [Work on an event loop that grew with the cluster](nothing-grows-on-a-loop.md)
+- [Two timed tests that failed when the random draws moved](two-timed-tests.md)
 - [Writes that could not be delivered](undeliverable-writes.md)
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [When intake chunks may go](trimming.md)

@@ -34,7 +34,7 @@ This deletes the chunk that went ahead on trust, and the list of paced tables in
 | no fault: the median write, in ms | 43 | 36 |
 
 One seed says little about the longest wait: builds that differed in other things gave 0.66 to 1.9 s for both relays, and 1.4 to 2.1 s for the plain node. **The plain node misses the target of 2 s.**
-Nothing passes it over, and it doubles the median write. I take that for [vouching](vouching-at-any-size.md), but did not trace it.
+Nothing passes it over, and it doubles the median write. That was [vouching](vouching-at-any-size.md): without it the longest write takes 1.0 s, and the median is unchanged.
 
 Each change by itself, with both relays at an eighth, on a build with a switch for each. Its "none" waits for the credit of every chunk, which 0.5 did not. Times are in ms.
 
