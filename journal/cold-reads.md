@@ -39,5 +39,6 @@ Where every holder gets a share anyway, it now takes them in a fixed order, and 
 
 ## What is left
 
+- With the fixed order, a simulated node that fell behind cost its jobs 1.54 times on one seed, against a limit of 1.5. So the order holds only while backlogs differ by under a share. The table is from before that.
 - Short jobs on a busy cell still go to whichever holders are free, and a cold holder looks slow, so its keys are asked of another.
 - Pages that were read this way are small, where a file that has just been written is mapped in 2 MiB pages. What that costs was not measured.
