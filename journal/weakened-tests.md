@@ -100,6 +100,28 @@ A second reader (a model) ran two changes to [the measure of stalls](bugs/test-7
 | large copies count for at most 4 ns a byte | as strict on a healthy machine: a copy of 200 MiB into fresh memory counted for all of its 179 ms |
 | a long turn's page faults were priced too | **looser, and since removed.** Each MiB of fresh memory hid 20 ms of system calls: 100 ms of them with 4 MiB counted as 25, and 200 ms with 10 MiB as 42. Work outside the kernel counted in full |
 
+A second reader (a model), who wrote none of them, read the other changes to existing tests from `eab742bf` to `75c69faa`, and ran none. No fault test's limit or seed was edited.
+
+| test | verdict |
+|---|---|
+| `lost_range_test.cpp`, with loss-307's tests | as strict: only its helpers moved, to `lossy_cluster.h`. **The promise changed:** a wide put or delete may be acknowledged after a loss, and is then kept, which `kept_writes_test.cpp` checks |
+| the simulator's giving up of a range | **looser.** The model expected an empty range. It now takes the kept records from the product's own chunks, so it cannot see one that is missing from them or wrongly there. Only `kept_writes_test.cpp` can, on four seeds |
+| half of the simulator's scenarios ask no holder for a put | the draw comes last, so the older draws stay. Those seeds' runs changed, and no longer have puts vouched for. No bound is wider |
+| `simulate_scale` has `--batch-records`, and scales a setting by `--slowness` | as strict: the defaults are as they were, and no test passes `--slowness` |
+| `ALookUpIsCompiledInAHurryUntilItTakesLong` became `HurriedCodeIsReplacedOnceThatPays` | **narrower.** The policy changed, and the swap is checked more closely. But the old test also showed which rounds are not hurried. Its successor's table is small, so it reaches neither the limit of 12 million records nor the rule for look-ups. Both only cost time |
+| `test_unsorted.py` reads its notes without pilots | the answers are checked as before. **The plans are no longer checked on the defaults**, under which a pilot may leave `counts` unheld |
+| `test_a_pass_gets_only_the_entries_that_it_looks_up` returns a `Counter`, not a list | the same ways are required, **of another job.** It changed along with pilots, and no reason was recorded. This test no longer shows the list's plan |
+| `test_demands.py` | stricter: one more probe counts as waste |
+| `test_sieves.py` became `test_repeated_passes.py` | fair: sieves were deleted, and their probes with them. All 14 answers are still compared |
+| `test_in_order.py`: `Tally` has a `copy` | fair: it keeps the job on the path under test, which a plainer subclass no longer takes. The checks are the same |
+| `test_users_and_the_record_survive_a_restart` leaves out events with `requests` | as strict for the two older events. Reads are new on the record, and `test_audited_reads.py` checks them, though this test does not follow them through its restart |
+| the sanitized differential tests in CI (`CHUNKWISE_ONE_CUT_EACH`) | **looser, to save time.** Every case runs on both engines, held and not, but each of those with one size of piece, usually of three. A memory error that needs another size shows only in `./dev sanitize`. The ordinary build compares all answers |
+| `random_link.cpp` also hurries the code if the size of a piece is a multiple of 3 | those runs test hurried code in place of optimised code. The other sizes from 4 up still test that |
+| the expected failures hole-1024, hang-1037, promise-1041 and loss-1141 | fixed, with stricter successors in `test_audited_reads.py`, `test_modules.py`, `test_certificates.py` and `test_stream_doubts.py` |
+| `test_stored.py`, `test_protocol_version.py`, `UNSPLIT` in `conftest.py` | stricter: more is refused, more fields are watched, and one more case must split |
+| `stored_log.inc`, renamed probes, `choice_test.cpp`, a message in `executor_test.cpp` | as strict. Only bytes of the unreleased state 5 were replaced |
+| `ANodeThatFallsBehindGivesItsSharesBackUnstarted` | unchanged, but **it passes by the draw.** Its seed failed, and the variant that was kept [misses the limit as often](two-timed-tests.md#a-node-at-a-third-of-its-speed) on other seeds |
+
 ## Left open
 
 - **`test_a_later_purge_does_not_hide…`** failed in one of two runs of all cluster tests on a busy machine: the node answered a count while its disk was stuck. The cause is not known, nor whether it still had the record.
