@@ -31,7 +31,7 @@ Each was run on eab742bf too, which was right.
 | collections in attributes | `getattr(o, "__dict__")` handed out stand-ins, so `json.dumps` wrote a dict as a string. `pickle.dumps(o)` had other bytes |
 | classes that wrap the table | `list(q)` and `sorted(q)` no longer called `q.__len__`, which may raise or use up a generator. `xs.append(f())` called `f` before it found that `xs` has no `append` |
 
-The last of those is open, as [wrong-1504](bugs/wrong-1504-an-argument-ran-before-a-missing-append.md). The cases of all the others pass in later builds.
+The last of those was [wrong-1504](bugs/wrong-1504-an-argument-ran-before-a-missing-append.md). The cases of all the others pass in later builds.
 
 ## What was run
 

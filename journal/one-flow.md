@@ -35,10 +35,15 @@ A held `defaultdict(Stats)` was also filled by any later loop that looked into i
 
 None of the 377 recorded plans moved.
 
+## Saying when the driver did the work
+
+A receipt could be all `parallel` while the driver then spent seconds on what it had filled. Now the largest pass is called `partly` if the driver took over a second, and longer than all pieces (`base/serial_parts.h`). That needs a pass of a million records, since importing pandas alone can take a second.
+
 ## What went wrong
 
 - I took `vars`, `__dict__` and `asdict` for the ways to open an object. An existing test and an independent tester (a model) both found `getattr(o, "__dict__")`. The tester also found that `pickle.dumps` gave other bytes, so a job that imports `pickle` keeps no stand-in in an attribute.
 - One hook served both "this may be a stand-in" and "this may have one". A helper that is given both kinds would then fill a stand-in for the container's sake. They are now `<real>` and `<within>`.
+- `list(q)` asks a wrapper for its length before it iterates, which the same tester showed. So `list` and `sorted` of a wrapper with `__len__` still read in the driver.
 
 ## Not done, in order of worth
 

@@ -17,6 +17,9 @@ The audit digest was already a sum over records, so each node adds up its own.
 ## Measured
 
 On 4 million records and three nodes, at a load of about 100 on 32 cores, one run each: rolling features by account were saved in 12 s, windows on three keys in 9 s, and sessions in 2 s.
+The nodes' own processes took 9 to 10 s of processor time for each of the first two, shuffles included, and the jobs' 7 and 12 s. At ccd09133 neither could be saved.
+
+**The target was not measured:** 20 million records within `job_memory_bytes`, in twice DuckDB's time. The machine was never quiet enough. Nor was the save profiled. Three columns cost the nodes 1 µs a row, of which I guess that the audit's SHA-256 of each record is a large part.
 
 ## Not done
 

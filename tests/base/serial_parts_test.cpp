@@ -36,5 +36,17 @@ TEST(SerialParts, TheLongestComesFirst) {
   EXPECT_TRUE(parts[1].text.starts_with("60 pieces ran one after another for 2.0 s"));
 }
 
+TEST(SerialParts, AJobIsNotParallelIfItsDriverDidMostOfTheWork) {
+  const auto mode_after = [](uint64_t records, uint64_t driver_nanoseconds) {
+    std::array passes = {PassReceipt{.mode = "parallel", .records = records}};
+    passes[0].statistics.costs.nanoseconds = 3 * kSecond;
+    own_up_to_driver(passes, driver_nanoseconds);
+    return passes[0].mode;
+  };
+  EXPECT_EQ(mode_after(5'000'000, 4 * kSecond), "partly");
+  EXPECT_EQ(mode_after(5'000'000, 2 * kSecond), "parallel");
+  EXPECT_EQ(mode_after(1000, 4 * kSecond), "parallel");
+}
+
 }  // namespace
 }  // namespace chunkwise

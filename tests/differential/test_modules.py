@@ -238,7 +238,6 @@ def test_a_returned_generator_of_rows_stays_in_the_cluster():
     assert run.collections and not fills(run), run.collections
 
 
-@pytest.mark.known_issue("wrong-1504", raises=AssertionError)
 def test_a_missing_append_is_noticed_before_its_argument_runs():
     make = "def make(txns):\n print('made')\n return [t.seq for t in txns]\n"
     moved.run_of(job("xs = (); xs.append(make(txns)); return len(xs[0])", make), {})

@@ -76,6 +76,13 @@ PyObject* hook_store(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_
   });
 }
 
+// What lacks the method must raise before the argument is evaluated.
+PyObject* hook_appendable(PyObject* /*module*/, PyObject* object) {
+  if (PyList_CheckExact(object)) return Py_NewRef(object);
+  const auto method = py::reinterpret_steal<py::object>(PyObject_GetAttrString(object, "append"));
+  return method ? Py_NewRef(object) : nullptr;
+}
+
 PyObject* hook_append(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   static PyObject* const append = PyUnicode_InternFromString("append");
   return for_python([&] {
@@ -216,6 +223,7 @@ void add_stand_in_hooks(const py::dict& builtins) {
                              method<hook_small>("<small>", METH_O),
                              method<hook_kind>("<kind>", METH_O),
                              method<hook_store>("<store>", METH_FASTCALL),
+                             method<hook_appendable>("<appendable>", METH_O),
                              method<hook_append>("<append>", METH_FASTCALL),
                              method<hook_opened>("<opened>", METH_O),
                              method<hook_exposed>("<exposed>", METH_O),

@@ -129,10 +129,11 @@ class Rewriter {
     const py::object name = make("Constant", target, last_name(*store.container));
     const py::object value = object.attr("value");
     return make("Expr", object,
-                store.key != nullptr ? call("<store>", target, value, container, owner, name,
-                                            py::object(target.attr("slice")))
-                                     : call("<append>", value, container, owner, name,
-                                            py::object(value.attr("args")[py::int_(0)])));
+                store.key != nullptr
+                    ? call("<store>", target, value, container, owner, name,
+                           py::object(target.attr("slice")))
+                    : call("<append>", value, call("<appendable>", target, container), owner, name,
+                           py::object(value.attr("args")[py::int_(0)])));
   }
 
   bool is_update(const Node& statement) const {
