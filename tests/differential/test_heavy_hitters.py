@@ -23,13 +23,19 @@ def job(txns):
         ("-0.0", "(1.0 if t.seq < 150 else -1.0)", "given up"),
         ("0", "t.price / 7", "given up"),
         ("0", "t.small", "none"),
-        ("-0.0", "-abs(t.x) * 0", "none"),
     ],
 )
 def test_a_heavy_hitters_total_stands_for_its_addends_only_where_that_is_exact(
     start, addend, outcome
 ):
     assert random_heavy_hitters.check(JOB % (start, addend), 1) == outcome
+
+
+def test_a_total_of_zero_never_stands_for_its_addends():
+    """Whether its key is seen to be heavy at all depends on the cuts."""
+    source = JOB % ("-0.0", "-abs(t.x) * 0")
+    outcomes = {random_heavy_hitters.check(source, seed) for seed in range(8)}
+    assert outcomes - {"none"} == {"given up"}
 
 
 def test_random_jobs_give_cpythons_answer():
