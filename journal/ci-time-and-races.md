@@ -107,3 +107,12 @@ With no compiler cache, CI took 3,131 s on 32 cores, against 31.5 minutes with o
 | unity builds | not tried. They would save most of the headers' share, but files' own names collide, and every edit would rebuild a group | no |
 | keep clang-tidy's checks out of system headers, by a plugin of 35 lines | four files: 35.7 s became 19.2. It reported the same 12 planted faults, one in a header | yes |
 | under the sanitizers, give each of a check's four ways one size of piece in place of three | a third of the runs. Every case still runs, and the ordinary build and `./dev sanitize` cross all twelve | yes |
+
+### Failures at a load of 100
+
+| test | cause |
+|---|---|
+| `test_a_child_that_is_forked…` | the child ended with status 1 and no message. A fork from a thread that Python did not start does just that, and with `-v` xdist can run its tests on one. CI uses `-q`. It passed 30 runs of 30 so |
+| one case of `test_heavy_hitters.py` | it expected that a key is not seen as heavy, which holds on only 4 seeds of 12. It now needs eight seeds to give the total up or not reach it. Why that one run differed is unknown |
+| `test_a_lost_range_is_reported…` | a restarted node's first job took over its timeout of 4 s. Unchanged |
+| `test_segments_that_fail_to_be_read…[False-3]` | **unknown.** One node of three never reported the damage, though the range had no copy in reach. It may have lacked the load's part, and merged its files as they were listed. 36 more runs got past that point |

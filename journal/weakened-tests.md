@@ -112,7 +112,7 @@ A second reader (a model), who wrote none of them, read the other changes to exi
 | `test_unsorted.py` reads its notes without pilots | the answers are checked as before. **The plans are no longer checked on the defaults**, under which a pilot may leave `counts` unheld |
 | `test_a_pass_gets_only_the_entries_that_it_looks_up` returns a `Counter`, not a list | the same ways are required, **of another job.** It changed along with pilots, and no reason was recorded. This test no longer shows the list's plan |
 | `test_demands.py` | stricter: one more probe counts as waste |
-| `test_sieves.py` became `test_repeated_passes.py` | fair: sieves were deleted, and their probes with them. All 14 answers are still compared |
+| `test_sieves.py` became `test_passes_in_a_loop.py` | fair: sieves were deleted, and their probes with them. All 14 answers are still compared |
 | `test_in_order.py`: `Tally` has a `copy` | fair: it keeps the job on the path under test, which a plainer subclass no longer takes. The checks are the same |
 | `test_users_and_the_record_survive_a_restart` leaves out events with `requests` | as strict for the two older events. Reads are new on the record, and `test_audited_reads.py` checks them, though this test does not follow them through its restart |
 | the sanitized differential tests in CI (`CHUNKWISE_ONE_CUT_EACH`) | **looser, to save time.** Every case runs on both engines, held and not, but each of those with one size of piece, usually of three. A memory error that needs another size shows only in `./dev sanitize`. The ordinary build compares all answers |

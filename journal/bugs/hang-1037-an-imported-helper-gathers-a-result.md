@@ -8,4 +8,4 @@ Found by an independent tester (a model).
 
 **Fix.** One flow covers all of a job's modules.
 
-**Test.** `tests/differential/test_modules.py` moves each definition of a job into a module of its own, and requires the same plan.
+**Test.** `tests/differential/test_shared_code.py` moves each definition of a job into a module of its own, and requires the same plan.

@@ -8,4 +8,4 @@ Found by an independent tester (a model).
 
 **Fix.** A set that is written out gets no hook. It is too small to be worth a pass.
 
-**Test.** `test_a_loop_over_a_constant_set_keeps_cpythons_order` in `tests/differential/test_modules.py`.
+**Test.** `test_a_loop_over_a_constant_set_keeps_cpythons_order` in `tests/differential/test_shared_code.py`.

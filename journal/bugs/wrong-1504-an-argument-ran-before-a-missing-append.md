@@ -9,4 +9,4 @@ Only a job that makes this mistake can tell, by what `make` prints, raises or ch
 
 **Fix.** `<appendable>` looks the method up before the argument is evaluated, and lets go of it.
 
-**Test.** `test_a_missing_append_is_noticed_before_its_argument_runs` in `tests/differential/test_modules.py`.
+**Test.** `test_a_missing_append_is_noticed_before_its_argument_runs` in `tests/differential/test_shared_code.py`.
