@@ -38,7 +38,7 @@ def plain_keys(values: Any, others: set[str]) -> list[Any] | None:
 
 def keys_of_index(index: Any, others: set[str]) -> list[Any] | None:
     is_flat = type(index).__name__ in ("Index", "Int64Index", "RangeIndex")
-    if not is_flat or not type(index).__module__.startswith("pandas.") or len(index) == 0:
+    if not is_flat or type(index).__module__.partition(".")[0] != "pandas" or len(index) == 0:
         return None
     return plain_keys(index, others) if index.is_unique and None not in index else None
 
