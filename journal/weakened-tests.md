@@ -122,6 +122,14 @@ A second reader (a model), who wrote none of them, read the other changes to exi
 | `stored_log.inc`, renamed probes, `choice_test.cpp`, a message in `executor_test.cpp` | as strict. Only bytes of the unreleased state 5 were replaced |
 | `ANodeThatFallsBehindGivesItsSharesBackUnstarted` | unchanged, but **it passes by the draw.** Its seed failed, and the variant that was kept [misses the limit as often](two-timed-tests.md#a-node-at-a-third-of-its-speed) on other seeds |
 
+These have had no second reader.
+
+| test | change |
+|---|---|
+| `test_rules_of_rules[17]` | **skipped under the sanitizers**, for [hang-1461](bugs/hang-1461-a-deep-tree-of-rules-plans-slowly.md) |
+| `looks.text` | it already ignored a comprehension's name in a function's. It now ignores the dot after it too, as Python 3.12 has neither |
+| one case of `test_heavy_hitters.py` | eight seeds in place of one, of which one must reach the mechanism |
+
 ## Left open
 
 - **`test_a_later_purge_does_not_hide…`** failed in one of two runs of all cluster tests on a busy machine: the node answered a count while its disk was stuck. The cause is not known, nor whether it still had the record.

@@ -22,7 +22,7 @@ def attempt(operation, *given):
 
 def text(value):
     """Without addresses, or the factory of a `defaultdict`, which is seen by what it gives."""
-    unseen = r" at 0x[0-9a-fA-F]+|<(genexpr|listcomp)>|(?<=^defaultdict\().*(?=, \{)"
+    unseen = r" at 0x[0-9a-fA-F]+|<(genexpr|listcomp)>\.?|(?<=^defaultdict\().*(?=, \{)"
     return re.sub(unseen, "", str(attempt(repr, value)))
 
 

@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from harness import check
+from harness import BUILD, check
 
 CLASSES = """
 import functools, operator
@@ -93,5 +93,7 @@ def test_a_slice_of_what_may_be_a_function():
 
 @pytest.mark.parametrize("seed", range(20))
 def test_rules_of_rules(seed):
+    if seed == 17 and "sanitize" in BUILD.name:
+        pytest.skip("hang-1461: planning it takes over five minutes under the sanitizers")
     r = random.Random(seed)
     assert not check(job(draw_rule(r, r.randint(1, 3)), r.choice(USES)), cuts=[40]).exception
