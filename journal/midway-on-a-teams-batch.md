@@ -22,3 +22,5 @@ On 400,000 records with `hold_above=500`, both builds gave CPython's answer in 1
 `device_rings` was parallel on 0.5 and is not now. The driver's share was not measured, so these are upper bounds on coverage.
 
 The month-end mix of the forty heavy jobs, with 2,000 writes a second, ran at 7.7 to 8.5 jobs a second on 0.5 and 8.1 to 10.8 now, with a p99 of 11.9 to 13.2 s and 8.5 to 10.9. The rates overlap.
+
+After this score the batch was opened for tuning, and its plans joined those on record. Later figures for it are not at first sight.

@@ -40,6 +40,17 @@ def source_of(function):
     return ast.unparse(tree)
 
 
+def shared_modules(module):
+    """The sources of its package's modules that it needs, each after those that it imports."""
+    found = {}
+    for each in ast.parse(inspect.getsource(module)).body:
+        if isinstance(each, ast.ImportFrom) and each.module.startswith("wide.batch"):
+            names = [each.module, *(f"{each.module}.{alias.name}" for alias in each.names)]
+            for other in filter(None, map(sys.modules.get, names)):
+                found |= shared_modules(other) | {other.__name__: inspect.getsource(other)}
+    return found
+
+
 def names_of(batches=catalog.BATCHES):
     """With the fixed mix."""
     return [*(name for batch in batches for name in catalog.jobs_of(batch)), *JOBS]
@@ -64,6 +75,7 @@ def run(job, **options):
         function.__name__,
         {name: Expression(value) for name, value in drawn.items()},
         threshold=HELD_ABOVE,
+        modules=shared_modules(inspect.getmodule(function)),
         **options,
     )
     run.probes = {name: count - before.get(name, 0) for name, count in run.probes.items()}

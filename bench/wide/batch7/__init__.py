@@ -4,5 +4,3 @@ Weights and labels are model-labelled. State counts as large if it has an entry 
 card, device, address or merchant, or holds a share of the records, such as the hot account's whole
 history. A short window of one account at a time counts as small.
 """
-
-HELD_BACK = True
