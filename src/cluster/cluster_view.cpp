@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "cluster/layout_pool.h"
 #include "cluster/spread.h"
 #include "cluster/state/state.h"
 
@@ -187,25 +188,44 @@ Error ClusterView::no_majority_error(const Range& range) const {
                             layout_.table(range.table)->name)};
 }
 
-void ClusterView::reset(const LayoutChange& whole, const Horizon& horizon) {
+void ClusterView::reset(const Layout& layout, const Horizon& horizon) {
   if (horizon.epoch <= epoch()) return;
   forget_derived();
-  layout_ = {};
-  layout_.apply(whole);
+  layout_ = layout;
   finish(horizon);
   announce(nullptr);
 }
 
 void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizon& horizon) {
   if (horizon.epoch <= epoch()) return;
-  for (const LayoutChange& change : changes) {
-    if (change.epoch <= epoch()) continue;
+  const std::span unseen(std::ranges::upper_bound(changes, epoch(), {}, &LayoutChange::epoch),
+                         changes.end());
+  LayoutPool* pool = unseen.empty() ? nullptr : settings_.layout_pool;
+  if (pool != nullptr) advance_in(*pool, unseen);
+  for (const LayoutChange& change : unseen) {
     forget_derived();
-    layout_.apply(change);
+    if (pool == nullptr) layout_.apply(change);
     untrimmed_.add(change, layout_);
-    announce(&change);
+    announce(pool != nullptr && change.empty() ? nullptr : &change);
   }
   finish(horizon);
+}
+
+void ClusterView::advance_in(LayoutPool& pool, std::span<const LayoutChange> changes) {
+  if (const Layout* known = pool.find(changes.back().epoch, env_.now())) {
+    layout_ = *known;
+    return;
+  }
+  Layout next = layout_;
+  for (const LayoutChange& change : changes) {
+    if (change.empty()) {
+      next = pool.require(change.epoch, env_.now());
+    } else {
+      next.apply(change);
+    }
+  }
+  pool.put(next, env_.now());
+  layout_ = next;
 }
 
 bool ClusterView::has_room_in_history(const ChangeAccount& account) const {

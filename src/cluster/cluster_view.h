@@ -134,7 +134,7 @@ class ClusterView {
   bool awaits_trim() const { return awaited_ && !has_room_in_history(*awaited_); }
 
   // For those who feed the view. Anything older than what it has is ignored.
-  void reset(const LayoutChange& whole, const Horizon& horizon);
+  void reset(const Layout& layout, const Horizon& horizon);
   void advance(const std::vector<LayoutChange>& changes, const Horizon& horizon);
   void set_health(Health health);
   void set_scarcity(Scarcity scarcity) { scarcity_ = std::move(scarcity); }
@@ -142,6 +142,7 @@ class ClusterView {
  private:
   std::vector<Address> suspects_of(const Range& range) const;
   Error no_majority_error(const Range& range) const;
+  void advance_in(LayoutPool& pool, std::span<const LayoutChange> changes);
   void forget_derived();
   void finish(const Horizon& horizon);
   void announce(const LayoutChange* change);

@@ -12,6 +12,8 @@
 
 namespace chunkwise {
 
+class LayoutPool;
+
 // How far the log had got, and what it had let go of.
 struct Horizon {
   Epoch epoch;
@@ -66,15 +68,10 @@ struct WholeLayout {
   CW_FIELDS(horizon, layout, history)
 };
 
-// It is encoded on another thread, as that can take a quarter of a second.
-inline Task<WholeLayout> pack_layout(Env& env, Horizon horizon, FrozenLayout layout,
-                                     Stamp history) {
-  return env.offload(
-      [horizon, layout = std::move(layout), history]() mutable {
-        return WholeLayout{horizon, encode(std::move(layout).as_change()), history};
-      },
-      Haste::kWrite);
-}
+// Both work on another thread, as they can take half a second.
+Task<WholeLayout> pack_layout(Env& env, Horizon horizon, const Layout& layout, Stamp history,
+                              LayoutPool* pool);
+Task<Layout> unpack_layout(Env& env, Bytes packed, LayoutPool* pool);
 
 struct ReadLayout {
   static constexpr std::string_view kMethod = "cluster.read_layout";

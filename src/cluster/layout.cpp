@@ -47,17 +47,17 @@ std::vector<NodeId> Range::nodes() const {
 }
 
 const NodeInfo* Layout::node(NodeId id) const {
-  return find_in(nodes_, id);
+  return find_in(members_->nodes, id);
 }
 
 const NodeInfo* Layout::node_at(const Address& address) const {
-  const NodeId* id = find_in(addresses_, address);
+  const NodeId* id = find_in(members_->addresses, address);
   return id == nullptr ? nullptr : node(*id);
 }
 
 uint32_t Layout::protocol() const {
   uint32_t oldest = kProtocol;
-  for (const auto& [id, node] : nodes_) {
+  for (const auto& [id, node] : members_->nodes) {
     oldest = std::min(oldest, node.protocol);
   }
   return oldest;
@@ -75,13 +75,13 @@ const TableInfo* Layout::table_named(std::string_view name) const {
 }
 
 const Range* Layout::range(RangeId id) const {
-  const auto* found = find_in(ranges_, id);
+  const auto* found = find_in(placed_->ranges, id);
   return found == nullptr ? nullptr : found->get();
 }
 
 const Range* Layout::range_after(RangeId id) const {
-  const auto next = ranges_.upper_bound(id);
-  return next == ranges_.end() ? nullptr : next->second.get();
+  const auto next = placed_->ranges.upper_bound(id);
+  return next == placed_->ranges.end() ? nullptr : next->second.get();
 }
 
 const Range& Layout::require_range(RangeId id, Epoch version) const {
@@ -94,12 +94,12 @@ const Range& Layout::require_range(RangeId id, Epoch version) const {
 }
 
 const Range& Layout::range_at(TableId table, const Key& key) const {
-  return *std::prev(starts_.at(table).upper_bound(key))->second;
+  return *std::prev(placed_->starts.at(table).upper_bound(key))->second;
 }
 
 std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& keys) const {
   std::vector<const Range*> found;
-  const auto* starts = find_in(starts_, table);
+  const auto* starts = find_in(placed_->starts, table);
   if (starts == nullptr || keys.empty()) return found;
   auto end = keys.end ? starts->lower_bound(*keys.end) : starts->end();
   for (auto at = std::prev(starts->upper_bound(keys.begin)); at != end; ++at) {
@@ -110,9 +110,9 @@ std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& ke
 
 std::vector<Span> Layout::spans_of(TableId table) const {
   std::vector<Span> spans;
-  const auto* starts = find_in(starts_, table);
+  const auto* starts = find_in(placed_->starts, table);
   if (starts == nullptr || starts->empty()) return spans;
-  const absl::btree_set<Key>& firsts = span_starts_.at(table);
+  const absl::btree_set<Key>& firsts = placed_->span_starts.at(table);
   auto next = firsts.begin();
   for (auto first = starts->begin(); first != starts->end();) {
     const auto end = ++next == firsts.end() ? starts->end() : starts->find(*next);
@@ -127,7 +127,7 @@ std::vector<Span> Layout::spans_of(TableId table) const {
 Span::Cells Layout::cells_of(const Range& range) const {
   Span::Cells cells;
   for (const Holder& holder : range.holders) {
-    const CellId cell = nodes_.at(holder.node).cell;
+    const CellId cell = members_->nodes.at(holder.node).cell;
     if (std::ranges::count(cells, cell) == 0) cells.push_back(cell);
   }
   return cells;
@@ -139,8 +139,9 @@ bool Layout::are_in_same_cells(const Range& one, const Range& other) const {
 }
 
 void Layout::mend_spans_around(const Range& range) {
-  const auto& starts = starts_.at(range.table);
-  absl::btree_set<Key>& firsts = span_starts_[range.table];
+  Placed& placed = placed_.edit();
+  const auto& starts = placed.starts.at(range.table);
+  absl::btree_set<Key>& firsts = placed.span_starts[range.table];
   auto at = starts.find(range.keys.begin);
   for (int side = 0; side < 2 && at != starts.end(); ++side, ++at) {
     if (at != starts.begin() && are_in_same_cells(*std::prev(at)->second, *at->second)) {
@@ -165,13 +166,13 @@ TableSize Layout::size_of(TableId table) const {
 }
 
 size_t Layout::count_in(TableId table) const {
-  const auto* starts = find_in(starts_, table);
+  const auto* starts = find_in(placed_->starts, table);
   return starts == nullptr ? 0 : starts->size();
 }
 
 const absl::btree_set<RangeId>& Layout::ids_on(NodeId node) const {
   static const absl::btree_set<RangeId> none;
-  const auto* held = find_in(held_, node);
+  const auto* held = find_in(placed_->held, node);
   return held == nullptr ? none : *held;
 }
 
@@ -186,7 +187,7 @@ std::vector<const Range*> Layout::ranges_on(NodeId node) const {
 std::vector<const Range*> Layout::ranges_held_by(
     absl::FunctionRef<bool(std::span<const NodeId>)> accepts) const {
   std::map<NodeId, std::set<HolderSet>> by_first;
-  for (const HolderSet& set : holder_sets_ | std::views::keys) {
+  for (const HolderSet& set : placed_->holder_sets | std::views::keys) {
     if (accepts(set)) by_first[set.front()].insert(set);
   }
   std::vector<const Range*> found;
@@ -226,7 +227,7 @@ bool Layout::is_tagged(Epoch snapshot, TableId table) const {
 }
 
 CellId Layout::cell_of(const Range& range) const {
-  return nodes_.at(range.holders.front().node).cell;
+  return members_->nodes.at(range.holders.front().node).cell;
 }
 
 std::string Layout::describe(const Range& range) const {
@@ -297,7 +298,7 @@ void Layout::apply(const LayoutChange& change) {
   };
   if (std::ranges::any_of(change.ranges, changes_cell)) spans_version_ = change.epoch;
   for (TableId id : change.removed_tables) {
-    starts_[id].clear();  // Quicker than one by one.
+    placed_.edit().starts[id].clear();  // Quicker than one by one.
   }
   for (RangeId id : change.removed_ranges) {
     remove_range(id);
@@ -313,8 +314,8 @@ void Layout::apply(const LayoutChange& change) {
     std::erase_if(emptyings_, [&](const Emptying& emptying) { return emptying.table == id; });
     if (const auto dropped = tables_.extract(id)) keep_purge_of(dropped.mapped());
     leased_.erase(id);
-    starts_.erase(id);
-    span_starts_.erase(id);
+    placed_.edit().starts.erase(id);
+    placed_.edit().span_starts.erase(id);
     sizes_.erase(id);
   }
   for (NodeId id : change.removed_nodes) {
@@ -337,14 +338,14 @@ void Layout::apply(const LayoutChange& change) {
 
 FrozenLayout Layout::freeze() const {
   return {{.epoch = version_,
-           .nodes = values_of(nodes_),
+           .nodes = values_of(members_->nodes),
            .tables = values_of(tables_),
            .users = users_.as_change(),
            .emptyings = emptyings_,
            .tags = values_of(tags_),
            .dropped_purges = dropped_purges_,
            .leased = leased_},
-          values_of(ranges_)};
+          values_of(placed_->ranges)};
 }
 
 LayoutChange FrozenLayout::as_change() && {
@@ -356,40 +357,43 @@ LayoutChange FrozenLayout::as_change() && {
 }
 
 void Layout::put_node(const NodeInfo& node) {
+  Members& members = members_.edit();
   in_maintenance_.erase(node.id);
   if (node.maintenance) in_maintenance_.insert(node.id);
   dedicated_.erase(node.id);
   if (node.dedicated) dedicated_.insert(node.id);
-  if (!nodes_.insert_or_assign(node.id, node).second) return;
-  addresses_[node.address] = node.id;
-  std::vector<NodeId>& cell = cells_[node.cell];
+  if (!members.nodes.insert_or_assign(node.id, node).second) return;
+  members.addresses[node.address] = node.id;
+  std::vector<NodeId>& cell = members.cells[node.cell];
   cell.insert(std::ranges::upper_bound(cell, node.id), node.id);
 }
 
 void Layout::remove_node(NodeId id) {
+  Members& members = members_.edit();
   in_maintenance_.erase(id);
-  const NodeInfo& node = nodes_.at(id);
-  addresses_.erase(node.address);
-  std::erase(cells_.at(node.cell), id);
-  if (cells_.at(node.cell).empty()) cells_.erase(node.cell);
-  held_.erase(id);
+  const NodeInfo& node = members.nodes.at(id);
+  members.addresses.erase(node.address);
+  std::erase(members.cells.at(node.cell), id);
+  if (members.cells.at(node.cell).empty()) members.cells.erase(node.cell);
+  placed_.edit().held.erase(id);
   dedicated_.erase(id);
-  nodes_.erase(id);
+  members.nodes.erase(id);
 }
 
 void Layout::add_range(const Range& range) {
+  Placed& placed = placed_.edit();
   // Many at once come with rising ids and keys.
-  auto& starts = starts_[range.table];
-  const size_t before = ranges_.size() + starts.size();
+  auto& starts = placed.starts[range.table];
+  const size_t before = placed.ranges.size() + starts.size();
   const auto shared = std::make_shared<const Range>(range);
-  ranges_.emplace_hint(ranges_.end(), range.id, shared);
+  placed.ranges.emplace_hint(placed.ranges.end(), range.id, shared);
   starts.emplace_hint(starts.end(), range.keys.begin, shared.get());
-  CW_CHECK(ranges_.size() + starts.size() == before + 2);
+  CW_CHECK(placed.ranges.size() + starts.size() == before + 2);
   for (const Holder& holder : range.holders) {
-    auto& held = held_[holder.node];
+    auto& held = placed.held[holder.node];
     held.insert(held.end(), range.id);
   }
-  ++holder_sets_[set_of(range)];
+  ++placed.holder_sets[set_of(range)];
   if (range.parked_after) parked_.insert(range.id);
   TableSize& size = sizes_[range.table];
   ++size.ranges;
@@ -397,16 +401,17 @@ void Layout::add_range(const Range& range) {
 }
 
 void Layout::remove_range(RangeId id) {
-  const auto removed = ranges_.extract(id);
+  Placed& placed = placed_.edit();
+  const auto removed = placed.ranges.extract(id);
   CW_CHECK(!removed.empty());
   const Range& range = *removed.mapped();
-  starts_.at(range.table).erase(range.keys.begin);
-  span_starts_.at(range.table).erase(range.keys.begin);
+  placed.starts.at(range.table).erase(range.keys.begin);
+  placed.span_starts.at(range.table).erase(range.keys.begin);
   for (const Holder& holder : range.holders) {
-    held_.at(holder.node).erase(id);
+    placed.held.at(holder.node).erase(id);
   }
-  if (const auto set = holder_sets_.find(set_of(range)); --set->second == 0)
-    holder_sets_.erase(set);
+  if (const auto set = placed.holder_sets.find(set_of(range)); --set->second == 0)
+    placed.holder_sets.erase(set);
   parked_.erase(id);
   TableSize& size = sizes_[range.table];
   --size.ranges;

@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -20,6 +21,7 @@
 #include "base/ids.h"
 #include "base/key.h"
 #include "base/schema.h"
+#include "cluster/copy_on_write.h"
 #include "cluster/users.h"
 #include "io/network.h"
 #include "storage/retention.h"
@@ -258,6 +260,7 @@ struct FrozenLayout {
   LayoutChange as_change() &&;
 };
 
+// A copy shares the nodes and the ranges until it changes them.
 class Layout {
  public:
   // The epoch of the last change.
@@ -265,16 +268,16 @@ class Layout {
   // That of the last one which put some keys in other cells, or in their first.
   Epoch spans_version() const { return spans_version_; }
 
-  const std::map<NodeId, NodeInfo>& nodes() const { return nodes_; }
+  const std::map<NodeId, NodeInfo>& nodes() const { return members_->nodes; }
   const NodeInfo* node(NodeId id) const;
   const NodeInfo* node_at(const Address& address) const;
   // Each cell's nodes, by rising id.
-  const std::map<CellId, std::vector<NodeId>>& cells() const { return cells_; }
+  const std::map<CellId, std::vector<NodeId>>& cells() const { return members_->cells; }
   // Those that are dedicated to the log.
   const std::set<NodeId>& dedicated() const { return dedicated_; }
   const std::set<NodeId>& in_maintenance() const { return in_maintenance_; }
   // How many copies new data gets.
-  size_t copies() const { return std::min(kCopies, nodes_.size()); }
+  size_t copies() const { return std::min(kCopies, nodes().size()); }
   // The newest that every node speaks; see base/protocol.h.
   uint32_t protocol() const;
 
@@ -291,7 +294,7 @@ class Layout {
   const TableInfo* table_named(std::string_view name) const;
 
   // Ids and their ranges, by rising id.
-  auto ranges() const { return std::views::transform(ranges_, &Layout::unshared); }
+  auto ranges() const { return std::views::transform(placed_->ranges, &Layout::unshared); }
   // The one with the next higher id, or null.
   const Range* range_after(RangeId id) const;
   const Range* range(RangeId id) const;
@@ -337,6 +340,19 @@ class Layout {
 
  private:
   using Ranges = absl::btree_map<RangeId, std::shared_ptr<const Range>>;
+  // The two large parts, with their indexes.
+  struct Members {
+    std::map<NodeId, NodeInfo> nodes;
+    absl::flat_hash_map<Address, NodeId> addresses;
+    std::map<CellId, std::vector<NodeId>> cells;
+  };
+  struct Placed {
+    Ranges ranges;
+    std::map<TableId, absl::btree_map<Key, const Range*>> starts;
+    std::map<TableId, absl::btree_set<Key>> span_starts;
+    std::map<NodeId, absl::btree_set<RangeId>> held;
+    absl::btree_map<HolderSet, size_t> holder_sets;  // With how many ranges each has.
+  };
 
   static std::pair<RangeId, const Range&> unshared(const Ranges::value_type& entry) {
     return {entry.first, *entry.second};
@@ -352,9 +368,9 @@ class Layout {
 
   Epoch version_;
   Epoch spans_version_;
-  std::map<NodeId, NodeInfo> nodes_;
+  CopyOnWrite<Members> members_;
   std::map<TableId, TableInfo> tables_;
-  Ranges ranges_;
+  CopyOnWrite<Placed> placed_;
   std::vector<Emptying> emptyings_;
   std::map<std::string, SnapshotTag> tags_;
   Users users_;
@@ -362,13 +378,7 @@ class Layout {
   LeasedTables leased_;
   // Indexes of the above.
   Epoch last_purge_;
-  std::map<Address, NodeId> addresses_;
-  std::map<CellId, std::vector<NodeId>> cells_;
-  std::map<TableId, absl::btree_map<Key, const Range*>> starts_;
-  std::map<TableId, absl::btree_set<Key>> span_starts_;
   absl::btree_map<TableId, TableSize> sizes_;
-  std::map<NodeId, absl::btree_set<RangeId>> held_;
-  absl::btree_map<HolderSet, size_t> holder_sets_;  // With how many ranges each has.
   std::set<RangeId> parked_;
   std::set<NodeId> dedicated_;
   std::set<NodeId> in_maintenance_;

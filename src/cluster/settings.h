@@ -10,6 +10,7 @@
 
 namespace chunkwise {
 
+class LayoutPool;
 class Settings;
 
 struct ClusterSettings {
@@ -30,6 +31,8 @@ struct ClusterSettings {
   std::string machine;
   // The addresses of the nodes that one `chunkwise machine` runs, if this is one of several.
   std::vector<std::string> run_together;
+  // Only a large simulation has one.
+  LayoutPool* layout_pool = nullptr;
 
   bool runs_together(const std::string& address) const {
     return std::ranges::count(run_together, address) > 0;

@@ -15,7 +15,9 @@ class IdleReplicas : public TestCluster {
     LayoutChange whole = layout().as_change();
     whole.nodes.front().address = simulator.env().address();
     whole.nodes.front().incarnation = view.incarnation();
-    view.reset(whole, {.epoch = node(0).view().epoch()});
+    Layout own;
+    own.apply(whole);
+    view.reset(own, {.epoch = node(0).view().epoch()});
     simulator.run(store.open());
     host.emplace(simulator.env(), view, store, settings.cluster);
     replicas = host->replicas_in(table, {});

@@ -37,7 +37,8 @@ Task<> Membership::join_by(Address sponsor, std::span<const Stamp> held) {
 
 Task<> Membership::adopt(WholeLayout whole) {
   co_await node_.log.follow(whole.history);
-  node_.view.reset(decode<LayoutChange>(std::exchange(whole.layout, {})), whole.horizon);
+  node_.view.reset(co_await unpack_layout(env_, std::move(whole.layout), settings_.layout_pool),
+                   whole.horizon);
 }
 
 Task<> Membership::require_history(std::span<const Stamp> held, Time deadline) {

@@ -1,6 +1,7 @@
 #include "cluster/members/overseer.h"
 
 #include "base/probe.h"
+#include "cluster/layout_pool.h"
 #include "cluster/trim_plan.h"
 
 namespace chunkwise {
@@ -112,6 +113,11 @@ Task<Feed> Overseer::on_read_feed(ReadFeed request) {
     throw Error(ErrorCode::kUnreachable, "{} knows of no epoch after {}", env_.address(),
                 request.after);
   }
+  if (LayoutPool* pool = settings_.layout_pool;
+      pool != nullptr && pool->skips_changes && state_.layout().version() > request.after) {
+    pool->put(state_.layout(), env_.now());
+    co_return Feed{state_.horizon(), {{state_.layout().version()}}, {}, member_.applied()};
+  }
   Feed feed = state_.read_feed(request);
   feed.history = member_.applied();
   size_t items = feed.chunks.size();
@@ -128,8 +134,8 @@ Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
                 request.at_least);
   }
   co_await wait_to_send(state_.layout().nodes().size() + state_.layout().ranges().size());
-  co_return co_await pack_layout(env_, state_.horizon(), state_.layout().freeze(),
-                                 member_.applied());
+  co_return co_await pack_layout(env_, state_.horizon(), state_.layout(), member_.applied(),
+                                 settings_.layout_pool);
 }
 
 // Every cell asks for a large epoch at the same moment, and the log's heartbeats must get through.

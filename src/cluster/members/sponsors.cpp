@@ -56,10 +56,11 @@ Sponsors::Sponsors(Env& env, ClusterView& view, const LogClient& log, PeerHealth
     co_await with_timeout(kLongestWait, view_.reach(Epoch{1}));
     co_return Empty{};
   });
-  service_.serve<ReadView>([this](ReadView request) -> Task<WholeLayout> {
-    co_await with_timeout(kLongestWait, view_.reach(request.at_least));
-    co_return co_await pack_layout(env_, view_.horizon(), view_.layout().freeze(), log_.seen());
-  });
+  service_.serve<ReadView>(
+      [this, pool = settings.layout_pool](ReadView request) -> Task<WholeLayout> {
+        co_await with_timeout(kLongestWait, view_.reach(request.at_least));
+        co_return co_await pack_layout(env_, view_.horizon(), view_.layout(), log_.seen(), pool);
+      });
 }
 
 Task<Address> Sponsors::find_sponsor() {

@@ -1,9 +1,10 @@
 #include "io/sim/simulator.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <set>
-#include <unordered_set>
 
 #include "base/checksum.h"
 #include "io/sim/process.h"
@@ -22,23 +23,23 @@ class World {
  public:
   explicit World(uint64_t seed) : events(seed) {}
 
-  void transmit(const Address& from, const Address& to, Bytes message);
+  void transmit(Machine& from, const Address& to, Bytes message);
   // Closes the connections of a process that has died.
-  void announce_death(const Address& dead);
+  void announce_death(const Address& dead, const sim::Process* process);
 
   sim::EventQueue events;
   NetworkFaults faults;
   NetworkCosts costs;
   std::set<std::pair<Address, Address>> cuts;
   std::map<Address, std::unique_ptr<Machine>> machines;
+  absl::flat_hash_map<Address, Machine*> index;  // Of the same.
 
  private:
   Duration draw_delay();
-  sim::Process* process_at(const Address& address);
-  void deliver(const Address& from, const Address& to, Bytes message, Duration queued);
-  void receive(const Address& from, const Address& to, Bytes message);
-  Duration charge(const Address& machine, const Address& peer, size_t bytes);
-  void disconnect(const Address& from, const Address& to, const std::string& reason);
+  Machine* find(const Address& address) const;
+  void deliver(Machine& from, const Address& to, Bytes message, Duration queued);
+  void receive(Machine& from, const Address& to, Bytes message);
+  void disconnect(const Address& from, Machine& to, const std::string& reason);
 };
 
 class Machine final : public SimNode {
@@ -49,7 +50,7 @@ class Machine final : public SimNode {
         hardware_{address, world.events, sim::Drive(world.events.random())} {
     hardware_.transmit = [this](const Address& to, Bytes message) {
       peers_.insert(std::hash<Address>()(to));
-      world_.transmit(hardware_.address, to, std::move(message));
+      world_.transmit(*this, to, std::move(message));
     };
     hardware_.on_halt = [this](const std::string& reason) {
       halt_reason_ = reason;
@@ -60,6 +61,12 @@ class Machine final : public SimNode {
   sim::Process& process() {
     CW_CHECK(running());
     return *processes_.back();
+  }
+
+  sim::Process* running_process() { return running_ ? processes_.back().get() : nullptr; }
+  // Only costs keep track of that.
+  bool may_be_connected(const sim::Process* peer) const {
+    return world_.costs == NetworkCosts{} || connected_.contains(peer);
   }
 
   const Address& address() const override { return hardware_.address; }
@@ -73,7 +80,7 @@ class Machine final : public SimNode {
     processes_.emplace_back(std::make_unique<sim::Process>(hardware_))->boot(boot_);
   }
   void kill() override {
-    if (stop()) world_.announce_death(address());
+    if (stop()) world_.announce_death(address(), processes_.back().get());
   }
   void crash() override {
     kill();
@@ -102,8 +109,10 @@ class Machine final : public SimNode {
   void set_slowness(double slowness) override { slowness_ = slowness; }
   Duration busy_time() const override { return busy_time_; }
   // Queues a message to or from `peer`, and gives the time until it is through.
-  Duration charge(const sim::Process* peer, size_t bytes) {
+  Duration charge(Machine* other, size_t bytes) {
     const NetworkCosts& costs = world_.costs;
+    if (costs == NetworkCosts{}) return {};
+    const sim::Process* peer = other == nullptr ? nullptr : other->running_process();
     Duration cost = costs.message + costs.megabyte * static_cast<int64_t>(bytes) / 1'000'000;
     if (peer != nullptr && connected_.insert(peer).second) cost += costs.connection;
     cost = std::chrono::duration_cast<Duration>(cost * slowness_);
@@ -157,8 +166,8 @@ class Machine final : public SimNode {
   sim::Hardware hardware_;
   bool running_ = false;
   std::string halt_reason_;
-  std::set<size_t> peers_;  // Hashes of their addresses.
-  std::unordered_set<const sim::Process*> connected_;
+  absl::flat_hash_set<size_t> peers_;  // Hashes of their addresses.
+  absl::flat_hash_set<const sim::Process*> connected_;
   Time busy_until_;
   Duration busy_time_{};
   double slowness_ = 1;
@@ -168,23 +177,18 @@ class Machine final : public SimNode {
   std::vector<std::unique_ptr<sim::Process>> processes_;
 };
 
-void World::transmit(const Address& from, const Address& to, Bytes message) {
+void World::transmit(Machine& from, const Address& to, Bytes message) {
   events.mix(checksum(message));
   const Duration queued =
-      machines.at(from)->cross_link(Way::kOut, message.size(), charge(from, to, message.size()));
+      from.cross_link(Way::kOut, message.size(), from.charge(find(to), message.size()));
   if (events.random().chance(faults.drop)) return;
   if (events.random().chance(faults.duplicate)) deliver(from, to, message, queued);
   deliver(from, to, std::move(message), queued);
 }
 
-Duration World::charge(const Address& machine, const Address& peer, size_t bytes) {
-  if (costs == NetworkCosts{}) return {};
-  return machines.at(machine)->charge(process_at(peer), bytes);
-}
-
-void World::announce_death(const Address& dead) {
+void World::announce_death(const Address& dead, const sim::Process* process) {
   for (const auto& [address, machine] : machines) {
-    if (machine->running()) disconnect(dead, address, "Connection reset by peer");
+    if (machine->may_be_connected(process)) disconnect(dead, *machine, "Connection reset by peer");
   }
 }
 
@@ -195,33 +199,33 @@ Duration World::draw_delay() {
                                         : delay;
 }
 
-sim::Process* World::process_at(const Address& address) {
-  const auto machine = machines.find(address);
-  if (machine == machines.end() || !machine->second->running()) return nullptr;
-  return &machine->second->process();
+Machine* World::find(const Address& address) const {
+  const auto machine = index.find(address);
+  return machine == index.end() ? nullptr : machine->second;
 }
 
-void World::deliver(const Address& from, const Address& to, Bytes message, Duration queued) {
-  if (cuts.contains({from, to})) return;
-  events.after(queued + draw_delay(), [this, from, to, message = std::move(message)]() mutable {
+void World::deliver(Machine& from, const Address& to, Bytes message, Duration queued) {
+  if (!cuts.empty() && cuts.contains({from.address(), to})) return;
+  events.after(queued + draw_delay(), [this, &from, to, message = std::move(message)]() mutable {
     receive(from, to, std::move(message));
   });
 }
 
-void World::receive(const Address& from, const Address& to, Bytes message) {
-  sim::Process* process = process_at(to);
+void World::receive(Machine& from, const Address& to, Bytes message) {
+  Machine* machine = find(to);
+  sim::Process* process = machine == nullptr ? nullptr : machine->running_process();
   if (process == nullptr) return disconnect(to, from, "Connection refused");
   const Duration queued =
-      machines.at(to)->cross_link(Way::kIn, message.size(), charge(to, from, message.size()));
-  if (queued == Duration{}) return process->receive(from, std::move(message));
-  events.after(queued, [process, from, message = std::move(message)]() mutable {
-    process->receive(from, std::move(message));
+      machine->cross_link(Way::kIn, message.size(), machine->charge(&from, message.size()));
+  if (queued == Duration{}) return process->receive(from.address(), std::move(message));
+  events.after(queued, [process, &from, message = std::move(message)]() mutable {
+    process->receive(from.address(), std::move(message));
   });
 }
 
-void World::disconnect(const Address& from, const Address& to, const std::string& reason) {
-  sim::Process* process = process_at(to);
-  if (process == nullptr || cuts.contains({from, to})) return;
+void World::disconnect(const Address& from, Machine& to, const std::string& reason) {
+  sim::Process* process = to.running_process();
+  if (process == nullptr || cuts.contains({from, to.address()})) return;
   events.after(faults.min_delay, [=] { process->lose_connection(from, reason); });
 }
 
@@ -249,12 +253,13 @@ SimNode& Simulator::add_node(const Address& address, SimNode::Boot boot) {
   CW_CHECK(!impl_->machines.contains(address));
   auto& machine = impl_->machines[address];
   machine = std::make_unique<Machine>(*impl_, address, std::move(boot));
+  impl_->index[address] = machine.get();
   machine->start();
   return *machine;
 }
 
 SimNode& Simulator::node(const Address& address) {
-  return *impl_->machines.at(address);
+  return *impl_->index.at(address);
 }
 
 Env& Simulator::env() {

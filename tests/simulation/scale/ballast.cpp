@@ -11,11 +11,27 @@ constexpr int kAttempts = 3;
 }  // namespace
 
 void Ballast::create() {
+  // One command cannot make them all, so each of its ranges may stand for several.
+  const int64_t several = ranges_ <= int64_t{kMaxCuts} ? 1 : ranges_ / std::ssize(world_.machines);
   std::vector<int64_t> cuts;
-  for (int64_t range = 1; range < ranges_; ++range) {
+  for (int64_t range = several; range < ranges_; range += several) {
     cuts.push_back(range * World::kSerials);
   }
   table_ = world_.create_table("ballast", cuts);
+  if (several == 1) return;
+  ChangeRanges splits;
+  const Layout& layout = world_.machines[0].server().store.view().layout();
+  for (int64_t first = 0; first < ranges_; first += several) {
+    const Range& whole = layout.range_at(table_, world_.key(first * World::kSerials));
+    SplitRange split{whole.id, whole.version};
+    for (int64_t range = first + 1; range < std::min(first + several, ranges_); ++range) {
+      split.cuts.push_back(world_.key(range * World::kSerials));
+    }
+    if (!split.cuts.empty()) splits.changes.emplace_back(std::move(split));
+  }
+  world_.simulator.run(world_.call(world_.machines[0], kPatience, [&](Server& server, Time end) {
+    return server.store.client().submit(splits, end);
+  }));
 }
 
 void Ballast::load(size_t range_bytes) {

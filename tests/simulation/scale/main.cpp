@@ -44,6 +44,9 @@ int main(int argc, char** argv) {
   app.add_option("--patience", options.patience, "Seconds for the first attempt at a request");
   app.add_option("--longest-wait", options.longest_wait, "Fail if a request takes more seconds");
   app.add_option("--longest-phase", options.longest_phase, "Or if a start or a load does");
+  app.add_flag("--share-layouts", options.shares_layouts,
+               "Nodes share one copy of each layout, and setting up sends none");
+  app.add_option("--every", options.every, "Also report every so many seconds of a phase");
   app.add_flag("--by-method", options.by_method, "Say which messages they are");
   CLI11_PARSE(app, argc, argv);
   if (keeps_ranges) {

@@ -1,5 +1,7 @@
 #include "simulation/scale/meter.h"
 
+#include <sys/resource.h>
+
 #include <numeric>
 
 #include "base/probe.h"
@@ -35,20 +37,38 @@ void print_methods(const Role& role, double seconds) {
 }  // namespace
 
 void Meter::measure(std::string_view name, const std::function<void()>& phase) {
-  std::map<const Env*, RpcStatistics> before;
+  begin();
+  TaskGroup reporter;
+  reporter.spawn([&]() -> Task<> {
+    while (every_ > Duration{}) {
+      co_await world_.env().sleep(every_);
+      report(name);
+      begin();
+    }
+  });
+  const Result<> outcome = capture(phase);
+  report(name);
+  if (!outcome) std::rethrow_exception(outcome.failure());
+}
+
+void Meter::begin() {
+  before_.clear();
   for (const Machine& machine : world_.machines) {
-    if (machine.node.running()) before[&machine.node.env()] = machine.node.env().rpc().statistics();
+    if (machine.node.running())
+      before_[&machine.node.env()] = machine.node.env().rpc().statistics();
     machine.node.take_load();
   }
-  const Time began = world_.simulator.now();
-  const auto probes = probe_counts();
-  const Result<> outcome = capture(phase);
-  const double seconds = to_seconds(world_.simulator.now() - began);
+  began_ = world_.simulator.now();
+  processor_began_ = std::clock();
+  probes_ = probe_counts();
+}
 
+void Meter::report(std::string_view name) {
+  const double seconds = to_seconds(world_.simulator.now() - began_);
   std::map<std::string, Role> roles;
   for (const Machine& machine : world_.machines) {
     if (!machine.node.running()) continue;
-    RpcStatistics& old = before[&machine.node.env()];
+    RpcStatistics& old = before_[&machine.node.env()];
     const RpcStatistics& now = machine.node.env().rpc().statistics();
     Role& role = roles[role_of(machine)];
     role.messages.push_back(static_cast<double>(now.messages_sent - old.messages_sent) / seconds);
@@ -74,13 +94,17 @@ void Meter::measure(std::string_view name, const std::function<void()>& phase) {
   if (Server* leader = world_.leader()) {
     fmt::print("  the log is in term {}\n", leader->store.member().status().term);
   }
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  fmt::print("  simulating it took {} s, and up to {:.1f} GB\n",
+             (std::clock() - processor_began_) / CLOCKS_PER_SEC,
+             static_cast<double>(usage.ru_maxrss) / 1e6);
   for (const auto& [probe, hits] : probe_counts()) {
-    const auto old = probes.find(probe);
-    const uint64_t more = hits - (old == probes.end() ? 0 : old->second);
+    const auto old = probes_.find(probe);
+    const uint64_t more = hits - (old == probes_.end() ? 0 : old->second);
     if (by_method_ && more > 0) fmt::print("{:>12} {}\n", more, probe);
   }
   std::fflush(stdout);
-  if (!outcome) std::rethrow_exception(outcome.failure());
 }
 
 std::string Meter::role_of(const Machine& machine) const {
@@ -88,7 +112,8 @@ std::string Meter::role_of(const Machine& machine) const {
   if (store.member().is_leader()) return "leader";
   if (std::ranges::count(store.member().voters(), machine.node.address()) > 0) return "voter";
   const ClusterView& view = store.view();
-  return view.is_relay(view.self()) ? "relay" : "other";
+  const std::string role = view.is_relay(view.self()) ? "relay" : "other";
+  return slowed.contains(machine.node.address()) ? "slow " + role : role;
 }
 
 }  // namespace chunkwise::simulation

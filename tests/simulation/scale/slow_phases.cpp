@@ -87,7 +87,9 @@ void Trial::measure_slow_cores(std::string_view name, const std::vector<Address>
     co_await world_.env().sleep(kSlowFor);
     scale(1 / options_.slow);
   });
+  meter_.slowed = {addresses.begin(), addresses.end()};
   measure_traffic(name, options_.rates, kSlowFor + 1s);
+  meter_.slowed.clear();
 }
 
 }  // namespace chunkwise::simulation

@@ -18,6 +18,11 @@ NetworkCosts costs_at(double slowness) {
   return {.message = scaled(320us), .megabyte = scaled(15ms), .connection = scaled(4ms)};
 }
 
+StoreSettings with_pool(StoreSettings settings, LayoutPool* pool) {
+  settings.cluster.layout_pool = pool;
+  return settings;
+}
+
 // Returns the longest, in seconds.
 double print_waits(std::string_view what, std::vector<Traffic::Wait> waits) {
   if (waits.empty()) return 0;
@@ -65,12 +70,13 @@ const std::map<std::string, Trial::Phase>& Trial::phases() {
 
 Trial::Trial(const TrialOptions& options)
     : options_(options),
-      world_(options.seed, {.nodes = options.nodes,
-                            .domains = options.domains,
-                            .seeds = options.seeds,
-                            .slow_nodes = 0,
-                            .store = options.store,
-                            .balance = options.balance}),
+      world_(options.seed,
+             {.nodes = options.nodes,
+              .domains = options.domains,
+              .seeds = options.seeds,
+              .slow_nodes = 0,
+              .store = with_pool(options.store, options.shares_layouts ? &layouts_ : nullptr),
+              .balance = options.balance}),
       traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange,
                std::chrono::duration_cast<Duration>(options.patience * 1s)) {
   world_.simulator.network_costs() = costs_at(options.slowness);
@@ -95,6 +101,7 @@ void Trial::give_core(Server& server) {
 }
 
 void Trial::run(const std::vector<std::string>& names) {
+  layouts_.skips_changes = true;
   measure("all join", [&] { add_machines(options_.nodes); });
   world_.note_founded();
   measure("tables are made", [&] {
@@ -111,6 +118,7 @@ void Trial::run(const std::vector<std::string>& names) {
     ballast_.create();
     await_all_up();
   });
+  layouts_.skips_changes = false;
   for (const std::string& name : names) {
     (this->*phases().at(name))();
   }

@@ -2,6 +2,7 @@
 // prints what every role sent and how long requests waited, and every job's answer is checked.
 #pragma once
 
+#include "cluster/layout_pool.h"
 #include "simulation/scale/core.h"
 #include "simulation/scale/meter.h"
 #include "simulation/scale/traffic.h"
@@ -30,6 +31,8 @@ struct TrialOptions {
   double longest_wait = 60;
   double longest_phase = 120;
   bool by_method = false;
+  double every = 0;  // Seconds between reports within a phase.
+  bool shares_layouts = false;
 };
 
 class Trial {
@@ -85,12 +88,13 @@ class Trial {
   std::vector<Address> some_domain();
   void print_spread();
 
+  LayoutPool layouts_;
   TrialOptions options_;
   World world_;
   size_t scanned_ranges_ = options_.nodes * (options_.job_ms > 0 ? 4 : 1);
   std::map<Address, double> slowness_;
   int64_t ranges_ = std::llround(options_.ranges_per_node * static_cast<double>(options_.nodes));
-  Meter meter_{world_, options_.by_method};
+  Meter meter_{world_, options_.by_method, from_seconds(options_.every)};
   Ballast ballast_{world_, ranges_};
   Traffic traffic_;
 };
