@@ -129,6 +129,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [A relay waited at each holder](lanes-without-queues.md)
 - [Specialising on structure, and which optimisations earn their place](specialising.md)
 - [Classes, caches, loggers and library values in a loop](team-code-in-loops.md)
+- [Objects that a loop passes around](numbered-objects.md)
 - [Containers that are never made, and whole records](containers-never-made.md)
 - [Slices of the table, and rules as text](slices-and-texts.md)
 - [One table of operations](table-of-operations.md)

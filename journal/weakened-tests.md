@@ -126,7 +126,7 @@ These have had no second reader.
 
 | test | change |
 |---|---|
-| `test_rules_of_rules[17]` | **skipped under the sanitizers**, for [hang-1461](bugs/hang-1461-a-deep-tree-of-rules-plans-slowly.md) |
+| `test_rules_of_rules[17]` | was skipped under the sanitizers until the fix of [hang-1461](bugs/hang-1461-a-deep-tree-of-rules-plans-slowly.md) |
 | `looks.text` | it already ignored a comprehension's name in a function's. It now ignores the dot after it too, as Python 3.12 has neither |
 | one case of `test_heavy_hitters.py` | eight seeds in place of one, of which one must reach the mechanism |
 

@@ -576,7 +576,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1034: Cutting some of the leader's connections stalled writes for 6 s](hang-1034-stuck-connections.md)
 - [hang-1240: One slow follower or two slow relays held up all writes](hang-1240-a-follower-on-a-slow-link.md)
 - [hang-1502: Two members of an enum as constant keys crashed the driver](hang-1502-members-of-an-enum-as-keys.md)
-- [hang-1461: A deep tree of rule objects takes half a minute to plan (open)](hang-1461-a-deep-tree-of-rules-plans-slowly.md)
+- [hang-1461: A deep tree of rule objects takes half a minute to plan](hang-1461-a-deep-tree-of-rules-plans-slowly.md)
 - [hang-1460: A purge waited for ever for an intake file, after a restart](hang-1460-a-forgotten-commit-held-up-a-purge.md)
 - [hang-1035: A node that reached only the leader got more ranges](hang-1035-a-node-that-reached-only-the-leader.md)
 - hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)

@@ -93,6 +93,8 @@ bool LoopRunner::take_asker(const Asker& asker) {
   if (identity == asker_) return false;
   if (!out_of_step_.empty()) throw ModelUnfaithful{out_of_step_};
   asker_ = identity;
+  lessons_ = {};
+  cost_without_numbers_.reset();
   return true;
 }
 
@@ -173,7 +175,7 @@ std::optional<std::variant<LiveLoop, NotLowered>> LoopRunner::lower(const Nest& 
   if (sweep_ == nullptr) {
     return lower_nest(nest, context_.source, context_.records,
                       source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt,
-                      last_group);
+                      last_group, &lessons_);
   }
   auto lowered =
       lower_nest(nest, context_.source, context_.records, sweep_->for_lowering(), last_group);
@@ -181,6 +183,24 @@ std::optional<std::variant<LiveLoop, NotLowered>> LoopRunner::lower(const Nest& 
   if (loop == nullptr || !why_it_stops(loop->lowered.program).empty() || !sweep_->fuse_into(*loop))
     return std::nullopt;
   return lowered;
+}
+
+bool LoopRunner::reconsiders_numbers(const LiveLoop* loop, const Plan* plan) {
+  const std::pair cost = plan == nullptr
+                             ? std::pair(Mode::kSequential, true)
+                             : std::pair(plan->mode, plan->mode == Mode::kSequential ||
+                                                         !why_it_stops(plan->program).empty());
+  if (cost_without_numbers_) {
+    return cost >= *cost_without_numbers_ && !std::exchange(lessons_.to_number, {}).empty();
+  }
+  if (loop == nullptr || loop->numberable.empty() || cost == std::pair(Mode::kParallel, false) ||
+      sweep_ != nullptr)
+    return false;
+  cost_without_numbers_ = cost;
+  for (PyObject* const object : loop->numberable) {
+    lessons_.to_number.push_back(py::reinterpret_borrow<py::object>(object));
+  }
+  return true;
 }
 
 bool LoopRunner::suits(const Plan& plan) const {
@@ -195,6 +215,8 @@ LoopRunner::Attempt LoopRunner::attempt(const Nest& nest, const KeySet& keys,
     return unlowered(nest, "it uses all of what it loops over");
   }
   auto lowered = lower(nest, strategy);
+  if ((!lowered || lowered->index() != 0) && reconsiders_numbers(nullptr, nullptr))
+    return LowerAgain();
   if (!lowered) return Unsuited();
   if (const auto* failure = std::get_if<NotLowered>(&*lowered)) {
     return unlowered(nest, failure->reason);
@@ -217,6 +239,7 @@ LoopRunner::Attempt LoopRunner::attempt(const Nest& nest, const KeySet& keys,
   const auto planned =
       plan_for(loop, held.obstacle(), strategy.carrying.value_or(Carrying::kBounded));
   const Plan& plan = *planned;
+  if (reconsiders_numbers(&loop, &plan)) return LowerAgain();
   if (!suits(plan)) return Unsuited();
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
     return PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};

@@ -29,7 +29,7 @@ py::object library_object(const std::string& name);
 // The live objects behind a program's classes, functions and records.
 struct Definitions {
   const RecordClass* records = nullptr;
-  std::vector<py::object> classes;    // By index in the program.
+  std::vector<py::object> classes;    // By index in the program; or see program/numbered.h.
   std::vector<py::object> functions;  // Likewise; null or missing where there is no live one.
 
   // Asked about a job's class or function that is not listed yet. Each lists it and returns its

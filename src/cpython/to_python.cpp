@@ -68,6 +68,7 @@ py::object function_to_python(const Value& value, const Definitions& definitions
 py::object make_instance(py::handle type, std::span<const py::handle> names,
                          std::span<const py::handle> attributes) {
   static const py::handle kEnum = for_ever(library_object("enum.Enum"));
+  if (!PyType_Check(type.ptr())) return py::reinterpret_borrow<py::object>(type);  // Numbered.
   if (second_table_of(type) != nullptr) return make_second_record(type, attributes);
   auto* raw_type = reinterpret_cast<PyTypeObject*>(type.ptr());
   if (PyType_IsSubtype(raw_type, reinterpret_cast<PyTypeObject*>(kEnum.ptr())) != 0) {

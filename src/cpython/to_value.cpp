@@ -10,6 +10,7 @@
 #include "cpython/rows.h"
 #include "cpython/scalars.h"
 #include "program/built_times.h"
+#include "program/numbered.h"
 
 namespace chunkwise {
 namespace {
@@ -117,6 +118,8 @@ class ValueReader {
       note_mutable(object);
       return container;
     }
+    if (const auto index = index_in(definitions_.classes, object); index && !PyType_Check(raw))
+      return numbered_value(*index);
     if (const auto index = index_in(definitions_.classes, type))
       return read_instance(object, *index);
     if (Value function = listed_function(object); function.bound() && !PyType_Check(raw)) {

@@ -33,7 +33,7 @@ std::vector<Cell> arrivals_of(Cell set) {
 
 bool has_known_layout(const Machine& machine, Cell set) {
   const Table& table = table_of(set);
-  return machine.program().walks_sets && set.tag == Tag::kSet && !table.in_python_order &&
+  return machine.program().walks_sets && !table.in_python_order &&
          table.first_slots >= kNewSetSlots;
 }
 

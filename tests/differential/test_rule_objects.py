@@ -3,7 +3,8 @@
 import random
 
 import pytest
-from harness import BUILD, check
+import random_passed_objects
+from harness import check, split
 
 CLASSES = """
 import functools, operator
@@ -93,7 +94,21 @@ def test_a_slice_of_what_may_be_a_function():
 
 @pytest.mark.parametrize("seed", range(20))
 def test_rules_of_rules(seed):
-    if seed == 17 and "sanitize" in BUILD.name:
-        pytest.skip("hang-1461: planning it takes over five minutes under the sanitizers")
     r = random.Random(seed)
     assert not check(job(draw_rule(r, r.randint(1, 3)), r.choice(USES)), cuts=[40]).exception
+
+
+def test_a_loop_that_stops_often_finds_its_classes_once():
+    def attempts(stops):
+        before = split("def job(txns): pass").probes.get("frontend.another_attempt", 0)
+        may_stop = f"(i % 300 or i >= {stops} or len(dir(1)) > 0)"
+        use = f"sum(rule(t) and {may_stop} for i, t in enumerate(txns))"
+        run = split(job("AnyOf(Both(~AnyOf(~Over(-1e9)), Over(-1e9)))", use))
+        return run.probes["frontend.another_attempt"] - before
+
+    assert attempts(1500) < 1.5 * attempts(1)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_objects_that_are_passed_around(seed):
+    random_passed_objects.check(random_passed_objects.write(seed), seed)

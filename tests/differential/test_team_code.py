@@ -40,3 +40,32 @@ def test_dict_with_keywords_is_a_display():
 @pytest.mark.parametrize("seed", range(12))
 def test_random_objects_with_special_methods(seed):
     random_protocols.check(random_protocols.write(seed), seed)
+
+
+@pytest.mark.parametrize("generator", ["random.Random('a')", "random.seed(3) or random"])
+def test_seeded_draws_are_native(generator):
+    job = f"""
+        import random
+        def job(txns):
+            rng, sample, drawn = {generator}, [None] * 9, []
+            rng.gauss()
+            for seen, t in enumerate(txns):
+                if (slot := rng.randrange(seen + 1)) < 9: sample[slot] = t.txn_id
+                if rng.random() < 0.02:
+                    drawn.append((rng.choice("abc"), rng.randint(-1, 2), rng.uniform(2, t.lat)))
+                    drawn.append((rng.getrandbits(1 + seen % 62), rng.randrange(5, 1 << 40)))
+            return sample, drawn, rng.gauss(), rng.random()
+    """
+    run = check(job, cuts=(300,))
+    assert run.engines == {"native"}
+
+
+def test_a_draw_with_bad_bounds_raises():
+    job = """
+        import random
+        def job(txns):
+            rng, n = random.Random(1), 0
+            for t in txns:
+                if rng.random() < 0.1: n += rng.randrange(t.txn_id % 50)
+    """
+    assert check(job, cuts=(300,)).exception

@@ -249,8 +249,14 @@ Abstract Heap::everything_in(const Abstract& value) const {
   while (done != result.objects) {
     for (const uint32_t id : result.objects) {
       if (!done.insert(id)) continue;
-      result.merge(contents(objects_[id]));
-      result.merge(objects_[id].factory);
+      const Object& object = objects_[id];
+      for (const Abstract* const held : {&object.rest, &object.keys, &object.factory}) {
+        result.merge(*held);
+      }
+      for (const Object::Part& part : object.parts) {
+        result.merge(part.value);
+      }
+      if (object.kind == Kind::kCounter) result.kinds |= kInt;
     }
   }
   return result;

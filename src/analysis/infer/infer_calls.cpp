@@ -235,7 +235,7 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
   const Abstract everything = operands.objects.empty() ? operands : heap_.everything_in(operands);
   if (!is_blind_to_identity(*instruction_))
     heap_.mark(result_.compared, everything.kinds & (kForeign | kBuilt));
-  Abstract result;
+  std::map<uint32_t, Abstract> instances;  // By class.
   for (const uint32_t id : everything.objects) {
     const auto holds_it = [&](uint32_t other) {
       return heap_.contents(heap_[other]).objects.contains(id);
@@ -252,7 +252,15 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
       refuse_followed(
           fmt::format("it compares or hashes `{}` objects by their identity", type.name));
     }
+    if (!type.methods.empty()) instances[heap_[id].index].objects.insert(id);
+  }
+  Abstract result;
+  for (const auto& [index, selves] : instances) {
+    const Class& type = loop_.program.classes[index];
     const Op op = instruction_->op;
+    // One inside a container meets its like.
+    Abstract others = selves.objects.intersects(operands.objects) ? operands : Abstract{};
+    others.merge(selves);
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
       // The front end inlines these, but for where `in` or the library goes through the object.
@@ -263,10 +271,8 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
       if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
       if (!may_ask_for(*instruction_, name)) continue;
       const Function& function = loop_.program.functions[method];
-      std::vector<Abstract> arguments(function.captures + function.parameters, operands);
-      for (size_t i = 0; i < arguments.size(); ++i) {
-        if (i == 0 || !operands.objects.contains(id)) arguments[i] = {0, {id}};
-      }
+      std::vector<Abstract> arguments(function.captures + function.parameters, others);
+      if (!arguments.empty()) arguments[0] = selves;
       result.merge(call_function(method, arguments));
       // A piece may ask such a question more or less often than CPython, or ask it of a copy.
       if (is_question(name) && has_lasting_effect(method, everything)) {

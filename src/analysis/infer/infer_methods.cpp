@@ -198,7 +198,10 @@ std::optional<Abstract> Inferrer::set_method(uint32_t id, const Name& name, cons
   if (yields == Yield::kBool) return Abstract{kBool};
   const bool makes = !name.has(kChanges);
   const uint32_t target = makes ? *holding(heap_[id].kind, items).objects.begin() : id;
-  take_layout(target, {0, {id}});
+  // It goes through what is no set, and only searches its own.
+  const bool only_searches = makes && name == "intersection" && call.positional.size() == 1 &&
+                             (heap_.object_kinds(call.at(0).objects) & kSets) == 0;
+  if (!only_searches) take_layout(target, {0, {id}});
   if (!among(name, {Operation::kDifference, Operation::kDifferenceUpdate}))
     take_layout(target, call.all());
   if (makes) return heap_[target].derived = true, Abstract{0, {target}};

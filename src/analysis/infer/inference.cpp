@@ -6,6 +6,7 @@
 #include "analysis/infer/inferrer.h"
 #include "analysis/liveness.h"
 #include "program/compare.h"
+#include "program/numbered.h"
 #include "program/packages.h"
 
 namespace chunkwise::analysis {
@@ -281,11 +282,23 @@ void Inferrer::run_if(const Instruction& branch, const Instruction* previous, St
   join(state, otherwise);
 }
 
-// After `type(x) is C`, by which the lowering picks a method.
+// After `type(x) is C` or `x is` a numbered object, by which the lowering picks a method.
 void Inferrer::narrow_by_class(const Instruction& test, State& then, State& otherwise) const {
   const std::vector<const Instruction*>& definitions = frames_[function_].definitions;
   const Instruction* const asked = definitions[test.arguments[0]];
   const Instruction* const named = definitions[test.arguments[1]];
+  const auto narrow = [&](Register tested, int64_t type) {
+    IndexSet instances;
+    for (const uint32_t id : (*then)[tested].objects) {
+      if (heap_[id].kind == Kind::kObject && heap_[id].index == type) instances.insert(id);
+    }
+    (*otherwise)[tested].objects = (*otherwise)[tested].objects - instances;
+    (*then)[tested] = {0, instances};
+  };
+  if (named != nullptr && is_numbered(named->constant, loop_.program) &&
+      named->op == Op::kConstant && test.arguments[0] != test.result) {
+    return narrow(test.arguments[0], named->constant.number());
+  }
   if (asked == nullptr || asked->op != Op::kCallLibrary || asked->name != Operation::kType ||
       asked->arguments.size() != 1 || named == nullptr || named->op != Op::kConstant ||
       named->constant.kind() != Kind::kBuilt || named->constant.text() != "class") {
@@ -296,13 +309,7 @@ void Inferrer::narrow_by_class(const Instruction& test, State& then, State& othe
   const bool is_next = asked == &test - 1 || (asked == &test - 2 && named == &test - 1);
   if (!is_next || tested == asked->result || tested == named->result || tested == test.result)
     return;
-  IndexSet instances;
-  for (const uint32_t id : (*then)[tested].objects) {
-    if (heap_[id].kind == Kind::kObject && heap_[id].index == named->constant.items()[0].number())
-      instances.insert(id);
-  }
-  (*otherwise)[tested].objects = (*otherwise)[tested].objects - instances;
-  (*then)[tested] = {0, instances};
+  narrow(tested, named->constant.items()[0].number());
 }
 
 void Inferrer::run_loop(const Instruction& loop, const Abstract& item, State& state) {
@@ -551,10 +558,7 @@ Abstract Inferrer::in_order(const Abstract& iterable) {
 
 bool Inferrer::has_known_layout(uint32_t set) const {
   const Object& object = heap_[set];
-  if (object.kind != Kind::kSet || !(object.born_in_order || object.derived) ||
-      object.layout_lost) {
-    return false;
-  }
+  if (!(object.born_in_order || object.derived) || object.layout_lost) return false;
   // Other hashes may depend on an address.
   const Abstract members = heap_.everything_in(object.rest);
   return (members.kinds & ~(kScalars - kBuilt)) == 0 &&

@@ -130,7 +130,7 @@ class LazyPass {
   }
 
   bool may_be_lazy() const {
-    return planned_.plan.mode == Mode::kParallel && loop_.stand_ins.empty() &&
+    return planned_.plan.mode == Mode::kParallel && loop_.stand_ins.empty() && !loop_.has_numbers &&
            !may_end_early(planned_.nest) && !current_run().holds_any_size &&
            std::ranges::any_of(loop_.spots, [&](auto& spot) { return is_candidate(spot.first); }) &&
            !current_run().banned.contains(Recipe::ban_of(loop_.lowered));

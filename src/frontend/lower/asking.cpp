@@ -17,6 +17,7 @@ constexpr std::string_view kItems =
 constexpr std::string_view kComparisons = "__hash__ __eq__ __ne__ __lt__ __le__ __gt__ __ge__";
 constexpr std::string_view kEquality = "__hash__ __eq__ __ne__";
 constexpr std::string_view kText = "__str__ __repr__ __format__";
+constexpr std::string_view kAttributes = "__class__";
 constexpr std::string_view kNumber = "__int__ __float__ __trunc__ __bytes__ __buffer__";
 
 class Questions {
@@ -125,6 +126,9 @@ class Questions {
         return ask_inside(operands, kEquality), true;
       case Op::kFormat:
         return ask_inside(operands, kText), true;
+      case Op::kGetAttribute:
+      case Op::kSetAttribute:
+        return ask(operands.first(1), kAttributes), true;
       case Op::kCall:
         return !may_be(operands.first(1), ~(analysis::kNone | kinds_of(Kind::kFunction)));
       case Op::kCallMethod:
@@ -134,17 +138,17 @@ class Questions {
                                      : ranks(name, operands);
       default:
         return std::ranges::count(
-                   std::array{Op::kMove, Op::kStore, Op::kGetAttribute, Op::kSetAttribute,
-                              Op::kMakeTuple, Op::kMakeList, Op::kMakeObject, Op::kMakeFunction,
-                              Op::kCallFunction, Op::kReturn},
+                   std::array{Op::kMove, Op::kStore, Op::kMakeTuple, Op::kMakeList, Op::kMakeObject,
+                              Op::kMakeFunction, Op::kCallFunction, Op::kReturn},
                    step.op) > 0;
     }
   }
 
-  // A key such as `len` would ask more.
+  // A key such as `len` would ask more, and so would an object that is gone through or called.
   bool ranks(const Name& name, Values operands) const {
     if (!name.has(kRanks) || may_be(operands, kinds_of(Kind::kLibrary, Kind::kObject)))
       return false;
+    if (may_be(operands, analysis::kBuilt)) ask_inside(operands, kItems);  // An itemgetter.
     return ask_inside(operands, kComparisons), true;
   }
 
@@ -155,6 +159,8 @@ class Questions {
              (ask_inside(operands, kEquality), true);
     if (among(name, {Operation::kGet, Operation::kSetDefault, Operation::kPop}))
       return ask_inside(operands.subspan(1, operands.size() > 1 ? 1 : 0), kEquality), true;
+    if (among(name.text(), {"count", "index", "remove"}) && operands.size() == 2)
+      return ask_inside(operands, kEquality), true;
     if (name == Operation::kExtend) return ask(operands, kItems), true;
     return among(name, {Operation::kAppend, Operation::kAppendLeft, Operation::kInsert,
                         Operation::kPopLeft, Operation::kClear, Operation::kCopy, Operation::kKeys,
@@ -171,9 +177,16 @@ class Questions {
         (name == Operation::kIter && operands.size() == 1)) {
       return ask(operands, kItems), true;
     }
-    return among(name, {Operation::kType, Operation::kIsInstance}) ||
-           (name == Operation::kDefaultDict && operands.size() == 1 &&
-            !may_be(operands, kinds_of(Kind::kObject)));
+    if (among(name, {Operation::kType, Operation::kIsInstance}))
+      return ask(operands, kAttributes), true;
+    if (name.text().starts_with("itertools.") &&
+        among(name.text().substr(10),
+              {"chain", "combinations", "pairwise", "permutations", "product"}))
+      return ask(operands, kItems), ask(operands, kNumber), true;
+    if (among(name.text(), {"builtins.set", "builtins.frozenset", "collections.Counter"}))
+      return ask(operands, kItems), ask_inside(operands, kEquality), true;
+    return name == Operation::kDefaultDict && operands.size() == 1 &&
+           !may_be(operands, kinds_of(Kind::kObject));
   }
 
   const analysis::Survey& survey_;

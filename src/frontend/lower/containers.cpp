@@ -236,6 +236,7 @@ bool extends_dict_plainly(py::handle type) {
 
 py::object plain_copy_of(py::handle object) {
   if (current_run().banned.contains(kCopiedContainers)) return {};
+  if (is_generator_of_numbers(object)) return py::list(object.attr("getstate")()[py::int_(1)]);
   if (!code_of_array(object).empty()) return py::list(py::iter(object));
   if (is_sequence(object)) {
     py::list rows;
@@ -278,7 +279,10 @@ void CopiedContainer::copy_back() const {
     array[py::slice(std::nullopt, std::nullopt, std::nullopt)] = same;
   };
   try {
-    if (PyDict_Check(real.ptr())) {
+    if (is_generator_of_numbers(real)) {
+      const py::tuple state = real.attr("getstate")();
+      real.attr("setstate")(py::make_tuple(state[0], py::tuple(copy), state[2]));
+    } else if (PyDict_Check(real.ptr())) {
       real.attr("clear")();
       for (const py::handle entry : copy.attr("items")()) {
         real[entry[py::int_(0)]] = entry[py::int_(1)];
@@ -315,6 +319,8 @@ std::optional<Operand> Lowerer::read_copy(const py::object& object, const std::s
 
 void Lowerer::check_copies() {
   for (CopiedContainer& container : result_.copies) {
+    container.is_changed = is_generator_of_numbers(container.real);
+    if (container.is_changed) continue;  // Only its models have the copy.
     const auto place = std::ranges::find_if(
         result_.places, [&](const Place& each) { return each.get().is(container.copy); });
     const auto index = static_cast<VariableIndex>(place - result_.places.begin());

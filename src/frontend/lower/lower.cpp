@@ -55,6 +55,7 @@ void refuse_trapped_orders(const LoweredLoop& lowered) {
 }
 
 constexpr int kMaxAttempts = 24;
+constexpr int kManyAttempts = 6;
 
 // Of all its members, between spaces. An enum's own dir() hides its methods.
 std::string names_in(py::handle type) {
@@ -169,6 +170,11 @@ void refuse_finalisers(const Nest& nest, const LiveLoop& loop) {
 
 }  // namespace
 
+const void* step_of_path(const std::string& name) {
+  static auto* const names = new Names;
+  return &*names->insert(name).first;
+}
+
 Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
                  const std::optional<EntrySource>& entries, const RestOfLoop* rest,
                  Assumptions& assumptions)
@@ -186,6 +192,8 @@ Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& r
   std::set<ColumnIndex> columns(records.eager().begin(), records.eager().end());
   columns.insert(program_.schema.key.begin(), program_.schema.key.end());
   program_.record_columns.assign(columns.begin(), columns.end());
+
+  give_numbers();
 
   // A pass over a queue runs only the items that are there so far.
   bool more_may_follow = rest == nullptr && is_drain(nest.front().loop->child("iter"));
@@ -220,10 +228,17 @@ std::optional<LiveLoop> Lowerer::run() {
   }
   describe_variables();
   check_assumptions();
-  if (!outdated_ && !spell_out_records(result_.lowered)) give_up_model(kNamedColumns);
-  if (!outdated_) check_receivers();
+  if (outdated_) return std::nullopt;
+  // Each survey of the loop costs as much as all else, so one serves until the loop changes.
+  std::optional<ClassFlow> flow(std::in_place, result_.lowered);
+  const SpeltOut spelling =
+      spell_out_records(result_.lowered, [&]() -> auto& { return flow->survey(); });
+  if (spelling == SpeltOut::kImpossible) give_up_model(kNamedColumns);
+  if (spelling == SpeltOut::kChanged) flow.emplace(result_.lowered);
+  check_receivers(*flow);
   if (!outdated_) check_caches();
-  if (!outdated_) check_timing();
+  if (!outdated_) describe_uses(*flow);
+  if (!outdated_) check_timing(*flow);
   if (!outdated_) check_copies();
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
@@ -234,6 +249,7 @@ std::optional<LiveLoop> Lowerer::run() {
   change_copies(result_.lowered);
   refuse_trapped_orders(result_.lowered);
   check_outputs();
+  if (assumptions_.to_number.empty()) find_numberable();
 
   if (rest_ == nullptr) read_settings_directly();
   if (rest_ != nullptr || assumptions_.keeps_lazy) use_plain_twins(result_);  // Not for guards.
@@ -345,9 +361,8 @@ void Lowerer::check_assumptions() {
   }
 }
 
-void Lowerer::check_receivers() {
+void Lowerer::check_receivers(ClassFlow& flow) {
   if (program_.classes.empty()) return;
-  ClassFlow flow(result_.lowered);
   decltype(assumptions_.receivers) found;
   std::map<FunctionIndex, std::vector<analysis::Abstract>> registers;
   // As all is that an unknown step has reached, such as a call that is not inlined yet.
@@ -361,7 +376,8 @@ void Lowerer::check_receivers() {
   for (const Site& site : sites_) {
     if (is_operator(site.member) && may_be_anything(site)) unknown.insert(site.path);
     // A guess would put a test of the class before every operator.
-    auto [classes, rest] = is_special(site.member) && site.member != "__dataclass_fields__"
+    auto [classes, rest] = (is_special(site.member) && site.member != "__dataclass_fields__") ||
+                                   site.member == kOnlyNumbered
                                ? flow.inferred(site.function, site.receiver)
                                : flow.of(site.function, site.receiver);
     auto& [types, others] = found[site.path];
@@ -369,12 +385,21 @@ void Lowerer::check_receivers() {
     const std::string name = site.member.substr(0, site.member.find('='));
     for (const uint32_t index : classes) {
       const py::object& type = result_.definitions.classes[index];
-      const auto member = find_member(type, name);
+      const bool is_class = PyType_Check(type.ptr());
+      // A guess would use the variables of objects that never get here.
+      if (!is_class && !flow.inferred(site.function, site.receiver).first.contains(index)) continue;
+      const auto member = find_member(is_class ? type : py::type::of(type), name);
       // A rebuilt class has no slots, so it would take the assignment.
-      const bool matters =
-          (member && is_of_class(*member, name)) || (assigns && !takes_attribute(type, name) &&
-                                                     kind_of_class(type) != ClassKind::kNamedTuple);
-      if (!matters && !has_member_attribute(type, name) && !names_enum_member(type, name)) {
+      const bool matters = is_class && ((member && is_of_class(*member, name)) ||
+                                        (assigns && !takes_attribute(type, name) &&
+                                         kind_of_class(type) != ClassKind::kNamedTuple));
+      const bool is_asked =
+          is_class ? name != kOnlyNumbered && (matters || has_member_attribute(type, name) ||
+                                               names_enum_member(type, name))
+                   : !is_special(name) || among(name, {"__name__", "__qualname__", "__class__"}) ||
+                         name == kOnlyNumbered ||
+                         (member && (is_job_class(member->owner) || name == "__call__"));
+      if (!is_asked) {
         rest.other = true;
       } else if (std::ranges::none_of(types,
                                       [&](const py::object& each) { return each.is(type); })) {
@@ -395,6 +420,7 @@ void Lowerer::check_receivers() {
   assumptions_.receivers = std::move(found);
   if (!outdated_) check_hidden_members(flow);
   if (!outdated_) check_questions(flow);
+  if (!outdated_) check_numbers(flow.survey());
 }
 
 void Lowerer::check_questions(ClassFlow& flow) {
@@ -404,7 +430,8 @@ void Lowerer::check_questions(ClassFlow& flow) {
   });
   for (const auto& [index, methods] : questions) {
     const py::object& type = result_.definitions.classes[index];
-    if (!is_job_class(type) || assumptions_.asked.contains(type.ptr())) continue;
+    if (has_number(type) || !is_job_class(type) || assumptions_.asked.contains(type.ptr()))
+      continue;
     const std::vector<std::string> names =
         absl::StrSplit(methods.empty() ? names_in(type) : std::string(methods), ' ');
     const auto is_own = [&](const std::string& name) {
@@ -515,7 +542,7 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
                                          const RecordClass& records,
                                          const std::optional<EntrySource>& entries,
                                          const RestOfLoop* rest, LastGroup last_group,
-                                         bool may_yield = false) {
+                                         Lessons* lessons = nullptr, bool may_yield = false) {
   if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
   if (library_is_patched()) {
     return NotLowered{
@@ -533,16 +560,25 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
         "NaN in a container; use == instead, and None or math.isnan for NaNs"};
   }
   current_run().may_hold_copies = true;
-  Assumptions assumptions{.closes_groups = last_group == LastGroup::kClosed &&
-                                           !(entries && entries->write_back)};
+  const bool closes_groups = last_group == LastGroup::kClosed && !(entries && entries->write_back);
+  const Assumptions* const earlier = lessons != nullptr ? lessons->assumptions().get() : nullptr;
+  const bool goes_on = earlier != nullptr && earlier->closes_groups == closes_groups;
+  Assumptions assumptions = goes_on ? *earlier : Assumptions{.closes_groups = closes_groups};
   assumptions.keeps_lazy = rest == nullptr && !may_yield;
+  if (lessons != nullptr) assumptions.to_number = lessons->to_number;
   for (const NestedLoop& level : nest) {
     assumptions.closed_over.merge(Place::closed_over_in(level.frame));
   }
   try {
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-      if (auto loop = Lowerer(nest, source, records, entries, rest, assumptions).run())
+      if (auto loop = Lowerer(nest, source, records, entries, rest, assumptions).run()) {
+        if (lessons != nullptr && attempt >= kManyAttempts) {
+          // A place would count as a holder of its cell or object.
+          assumptions.assigned = assumptions.closed_over = {};
+          lessons->assumptions() = std::make_shared<Assumptions>(std::move(assumptions));
+        }
         return std::move(*loop);
+      }
       CW_PROBE("frontend.another_attempt");
     }
   } catch (const Unsupported& unsupported) {
@@ -593,13 +629,13 @@ std::string LiveLoop::why_not_refilled(VariableIndex index) const {
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records,
                                               const std::optional<EntrySource>& entries,
-                                              LastGroup last_group) {
-  return lower(nest, source, records, entries, nullptr, last_group);
+                                              LastGroup last_group, Lessons* lessons) {
+  return lower(nest, source, records, entries, nullptr, last_group, lessons);
 }
 
 std::variant<LiveLoop, NotLowered> lower_guards(const Nest& nest, const JobSource& source,
                                                 const RecordClass& records) {
-  return lower(nest, source, records, std::nullopt, nullptr, LastGroup::kLeftOpen, true);
+  return lower(nest, source, records, std::nullopt, nullptr, LastGroup::kLeftOpen, nullptr, true);
 }
 
 std::variant<LiveLoop, NotLowered> lower_rest(const Nest& nest, const JobSource& source,

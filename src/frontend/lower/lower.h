@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -36,6 +37,9 @@ struct LiveLoop {
   // The nest's variables that a living function or generator holds. Scope::escaping goes by the
   // names of the functions that those are given to, and so may miss some.
   std::set<Place> closed_over;
+  // The objects that another lowering could give numbers, and whether this one has (numbering.cpp).
+  std::vector<PyObject*> numberable;
+  bool has_numbers = false;
   Writes writes;
   Births births;
   std::vector<CopiedContainer> copies;
@@ -97,11 +101,24 @@ SourcePosition position_of(const Nest& nest, const JobSource& source);
 // What becomes of the group that groupby has open: see LoweredLoop::grouper.
 enum class LastGroup : uint8_t { kLeftOpen, kClosed };
 
+struct Assumptions;
+
+// What one lowering of a loop tells the next.
+struct Lessons {
+  std::vector<py::object> to_number;  // Of LiveLoop::numberable.
+  // Where the attempts ended, if they were many. Each is checked again, or only gives something up.
+  std::shared_ptr<const Assumptions> plain;
+  std::shared_ptr<const Assumptions> numbered;
+
+  auto& assumptions() { return to_number.empty() ? plain : numbered; }
+};
+
 // Runs none of the job's code and changes none of its objects.
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records,
                                               const std::optional<EntrySource>& entries = {},
-                                              LastGroup last_group = LastGroup::kLeftOpen);
+                                              LastGroup last_group = LastGroup::kLeftOpen,
+                                              Lessons* lessons = nullptr);
 
 // The same, for a picking pass. The last loop may yield to anything, and stops where it does.
 std::variant<LiveLoop, NotLowered> lower_guards(const Nest& nest, const JobSource& source,

@@ -138,6 +138,7 @@ void Lowerer::check_caches() {
   };
   const auto is_plain_member = [&](uint32_t id) {
     return heap[id].kind == Kind::kObject &&
+           !has_number(result_.definitions.classes[heap[id].index]) &&
            is_job_enum(result_.definitions.classes[heap[id].index]) &&
            is_bare_value_class(result_.definitions.classes[heap[id].index]) &&
            library_name(result_.definitions.classes[heap[id].index].attr("_member_type_")) ==

@@ -176,6 +176,7 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (const auto name = model_of_sum(callee))
     return call_library(*name, callee, std::move(arguments));
   if (auto result = call_of_time(callee, arguments)) return *result;
+  if (auto result = call_of_generator(callee, arguments)) return *result;
   if (auto result = call_of_logging(callee, arguments)) return *result;
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
@@ -209,7 +210,11 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
     if (auto item = choice_in(receiver, keys[0], &fallback)) return *item;
   }
   const auto typed = [&](const Operand& object) {
-    const auto member = find_member(object.object, name);
+    if (object.form == Form::kLive) return call(attribute(object, name, nullptr), arguments);
+    const auto member = find_member(class_of(object), name);
+    if (member && Py_IS_TYPE(member->value.ptr(), &PyProperty_Type) && arguments_may_act)
+      throw Unsupported{"a call of what a property gives"};
+    if (object.form == Form::kInstance) return call(attribute(object, name, nullptr), arguments);
     if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple &&
         definition(Operand::live(member->value)) == nullptr) {
       if (definition(Operand::live(py::getattr(find_member(object.object, "_make")->value,
@@ -217,8 +222,6 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
         throw Unsupported{"_replace beside the class's own _make"};
       return replace_fields(object, arguments);
     }
-    if (member && Py_IS_TYPE(member->value.ptr(), &PyProperty_Type) && arguments_may_act)
-      throw Unsupported{"a call of what a property gives"};
     if (name == "_asdict" && kind_of_class(object.object) == ClassKind::kNamedTuple &&
         definition(Operand::live(member->value)) == nullptr && call_node.fields.size() == 1) {
       return fields_as_dict(object, false);

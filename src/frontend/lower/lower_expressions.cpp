@@ -34,7 +34,8 @@ py::tuple constants_of(const std::vector<Operand>& operands) {
 // `left is right`, where that is known already.
 std::optional<bool> known_identity(const Operand& left, const Operand& right) {
   if (left.form == Form::kRegister || right.form == Form::kRegister) return std::nullopt;
-  if (left.form == Form::kLive && right.form == Form::kLive) return left.object.is(right.object);
+  if (left.form == right.form && (left.form == Form::kLive || left.form == Form::kInstance))
+    return left.object.is(right.object);
   if (!is_constant(right) || !right.object.is_none()) return std::nullopt;
   return is_constant(left) && left.object.is_none();
 }
@@ -359,7 +360,8 @@ Operand Lowerer::sequence(const Node& node) {
     if (!searched && is_folded_set(node)) return folded_set(node, items);
     // Made from a tuple it has the same layout, and pieces know that.
     const bool may_be_walked =
-        items.size() > 1 && (user.kind == Syntax::kAssign || user.kind == Syntax::kReturn);
+        items.size() > 1 && (user.kind == Syntax::kAssign || user.kind == Syntax::kReturn ||
+                             user.kind == Syntax::kBinOp);
     if (node.role == "iter" || may_be_walked)
       return emit(Op::kCallLibrary, {Operand::tuple(std::move(items))}, "builtins.set");
     if (!literal || !searched) return emit(Op::kMakeSet, items);

@@ -98,9 +98,12 @@ void Lowerer::describe_variables() {
   for (VariableIndex index = 0; index < facts.size(); ++index) {
     describe_keys(index, sight_of_keys(index));
   }
+}
+
+void Lowerer::describe_uses(ClassFlow& flow) {
   // The driver runs code that was not lowered, which may look at anything.
   if (stops_for_code_ || stop_reads_state_) return;
-  ClassFlow flow(result_.lowered);
+  std::vector<VariableFacts>& facts = result_.lowered.facts;
   for (VariableIndex index = 0; index < facts.size(); ++index) {
     describe_uses(index, flow);
     // Set algebra takes the members from a pass, and their order from elsewhere.
@@ -138,6 +141,8 @@ void Lowerer::describe_value(VariableIndex index) {
     if (object && draws_on_table(object)) throw NotPlainData("the table, or an iterator over it");
     const Scoped reading(is_reading_variables, true);
     if (object) value = to_value(object, result_.definitions, &mutables);
+    note_functions_in(value);
+    if (has_twin_methods_) throw NotPlainData(kTwinMethods);
     if (!program_.classes.empty()) value = with_factories(value);
   } catch (const NotPlainData& error) {
     value = {};

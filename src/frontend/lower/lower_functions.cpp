@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "cpython/package_calls.h"
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -140,7 +141,9 @@ FunctionIndex Lowerer::function_value(const py::object& callable) {
   };
   if (PyMethod_Check(callable.ptr()) &&
       std::ranges::any_of(result_.definitions.functions, is_twin)) {
-    throw NotPlainData("a method that was looked up twice");
+    // Describing a variable goes on, to find all that could be numbered instead.
+    if (!is_reading_variables) throw NotPlainData(kTwinMethods);
+    has_twin_methods_ = true;
   }
   try {
     const uint32_t arity = is_job_class(callable) ? 0 : arity_as_value(callable);
@@ -187,7 +190,8 @@ Register Lowerer::sort_key(const Operand& key) {
     return out_->constant(
         Value::of_text(Kind::kBuilt, kind, {keys.items().begin(), keys.items().end()}));
   }
-  if (!among(kind, {"operator.attrgetter", "operator.methodcaller", "functools.partial"}) &&
+  if (!has_number(key.object) &&
+      !among(kind, {"operator.attrgetter", "operator.methodcaller", "functools.partial"}) &&
       !library_name(key.object).value_or("").starts_with("operator.")) {
     return reg(key);
   }
@@ -198,7 +202,9 @@ Register Lowerer::sort_key(const Operand& key) {
 }
 
 Operand Lowerer::factory(const Operand& callable) {
-  if (callable.form != Form::kLive || !is_job_class(callable.object)) return callable;
+  if (callable.form != Form::kLive ||
+      !(is_job_class(callable.object) || has_number(callable.object)))
+    return callable;
   return Operand::in(
       out_->value({.op = Op::kMakeFunction, .index = function_value(callable.object)}));
 }

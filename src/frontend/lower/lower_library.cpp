@@ -71,6 +71,18 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
     arguments.positional.front() = factory(arguments.positional.front());
   }
   if (name == Operation::kDict) return call_dict(arguments);
+  if (const std::vector<Operand>& given = arguments.positional;
+      name == Operation::kDictFromkeys && given.size() == 2 && given[0].form == Form::kContainer &&
+      arguments.names.empty()) {
+    std::vector<Operand> entries;
+    for (const py::handle key : given[0].object) {
+      const auto object = py::reinterpret_borrow<py::object>(key);
+      entries.insert(
+          entries.end(),
+          {is_literal(key) ? Operand::constant(object) : read_object(object, "key"), given[1]});
+    }
+    return emit(Op::kMakeDict, entries);
+  }
   return emit_call(Op::kCallLibrary, name, arguments);
 }
 
@@ -92,6 +104,10 @@ Operand Lowerer::call_dict(const Arguments& arguments) {
 Operand Lowerer::of_dataclass(Operand object, const Typed& use) {
   if (object.form != Form::kRegister) object = Operand::in(reg(object));
   const auto typed = [&](const Operand& instance) {
+    if (instance.form != Form::kRegister) {
+      outdated_ = assumptions_.whole.insert(instance.object.ptr()).second || outdated_;
+      return instance;
+    }
     if (kind_of_class(instance.object) != ClassKind::kDataclass)
       throw Unsupported{"replace or asdict on what is no dataclass"};
     return use(instance);
@@ -224,6 +240,10 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
       (call_site_->role == "func" || call_site_->parent->kind == Syntax::kAttribute)) {
     return Operand::live(class_of(first));
   }
+  if (name == Operation::kType && given.size() == 1 && call_site_ != nullptr &&
+      call_site_->parent->kind == Syntax::kAttribute) {
+    if (auto choice = class_of_numbered(first)) return choice;
+  }
   if (name == Operation::kTypingCast && given.size() == 2) return given[1];
   if (name == Operation::kNext && given.size() == 1 && first.form == Form::kLive &&
       Place::is_counter(first.object)) {
@@ -238,11 +258,20 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
       return Operand::constant(py::bool_(py::isinstance(first.object, *classes)));
     }
     // Not by a metaclass, which may find other instances.
-    if (classes && class_of(first) && Py_IS_TYPE(classes->ptr(), &PyType_Type)) {
+    if (classes && class_of(first) &&
+        (Py_IS_TYPE(classes->ptr(), &PyType_Type) ||
+         (has_number(first.object) && is_job_class(*classes)))) {
+      if (!Py_IS_TYPE(classes->ptr(), &PyType_Type)) class_test(given[1]);
       return Operand::constant(py::bool_(class_of(first).attr("__mro__").contains(*classes)));
     }
     if (classes && classes->is(class_of(first))) return Operand::constant(py::bool_(true));
-    return emit(Op::kCallLibrary, {first, class_test(given[1])}, name);
+    const Typed plain = [&](const Operand& value) {
+      return emit(Op::kCallLibrary, {value, class_test(given[1])}, name);
+    };
+    if (first.form != Form::kRegister) return plain(first);
+    return for_each_numbered(
+        first, [&](const Operand& each) { return *call_intrinsic(name, {{each, given[1]}}); },
+        plain);
   }
   if (name == Operation::kLen && given.size() == 1 && first.form == Form::kTuple) {
     return Operand::constant(py::int_(first.items.size()));

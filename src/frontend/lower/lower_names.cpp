@@ -234,7 +234,8 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
                            (object.is_none() || PyBool_Check(object.ptr()));
     const bool is_instance = is_job_class(py::type::handle_of(object)) || is_namespace(object);
     const bool is_live = is_code(object) || is_output(object) || PyCode_Check(object.ptr()) ||
-                         is_logger(object) || object.ptr() == Py_NotImplemented;
+                         is_logger(object) || is_generator_of_numbers(object) ||
+                         object.ptr() == Py_NotImplemented;
     if (is_option || is_instance || is_live) settled_.insert(place);
     if (is_option) return Operand::constant(object);
     if (is_live) return Operand::live(object);
@@ -252,15 +253,13 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
       exploded_.insert(object.ptr());
       return {.form = Form::kContainer, .object = object, .names = {name}};
     }
-    if (is_namespace(object) ||
-        (is_instance && why_not_plain(py::type::handle_of(object), source_).empty())) {
-      if (!is_namespace(object)) type = py::type::of(object);
-      const ClassKind kind = kind_of_class(py::type::handle_of(object));
-      const bool open = kind == ClassKind::kPlain || kind == ClassKind::kDataclass;
-      if (open && !assumptions_.whole.contains(object.ptr()) && !shares_attributes(object)) {
-        exploded_.insert(object.ptr());
-        return {.form = Form::kInstance, .object = object, .place = place, .names = {name}};
-      }
+    if (is_instance && !assumptions_.whole.contains(object.ptr()) && may_explode(object)) {
+      exploded_.insert(object.ptr());
+      return {.form = Form::kInstance, .object = object, .place = place, .names = {name}};
+    }
+    if (is_job_class(py::type::handle_of(object)) &&
+        why_not_plain(py::type::handle_of(object), source_).empty()) {
+      type = py::type::of(object);
     }
   }
   Operand loaded = Operand::in(
@@ -318,6 +317,7 @@ Register Lowerer::reg(const Operand& operand) {
     case Form::kTuple:
       return emit(Op::kMakeTuple, operand.items).reg;
     case Form::kInstance:
+      if (has_number(operand.object)) break;
       if (PyDict_Check(operand.object.ptr())) {
         if (const auto copy = read_copy(operand.object, operand.names.front())) return copy->reg;
       }
@@ -354,6 +354,7 @@ Register Lowerer::reg(const Operand& operand) {
   }
   Value value = plain_value(operand.object);
   if (value.kind() != Kind::kFunction) return out_->constant(std::move(value));
+  passed_functions_.push_back(operand.object.ptr());
   return out_->value({.op = Op::kMakeFunction, .index = static_cast<uint32_t>(value.number())});
 }
 

@@ -126,6 +126,7 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
                            [&](const Operand& each) { return attribute(each, name, site); });
   const auto plain = [&](const Operand& value) { return emit(Op::kGetAttribute, {value}, name); };
   const auto typed = [&](const Operand& value) {
+    if (value.form != Form::kRegister) return attribute(value, name, site);
     const auto member = find_member(value.object, name);
     if (name == "__class__") return Operand::live(value.object);
     if (has_member_attribute(value.object, name)) return enum_attribute(value, name);
@@ -151,9 +152,10 @@ bool Lowerer::is_of_class(const Member& member, const std::string& name) const {
 Operand Lowerer::live_attribute(const py::object& object, const std::string& name) {
   if (name == "name" && library_name(py::type::handle_of(object)) == "dataclasses.Field")
     return Operand::constant(object.attr("name"));
-  if (is_logger(object)) {
+  if (is_logger(object) || is_generator_of_numbers(object)) {
     py::object method = py::getattr(object, name.c_str(), py::none());
-    if (PyMethod_Check(method.ptr())) return Operand::live(std::move(method));
+    if (PyMethod_Check(method.ptr()) || PyCFunction_Check(method.ptr()))
+      return Operand::live(std::move(method));
   }
   if (is_output(object) && name.starts_with("write")) {
     py::object method = py::getattr(object, name.c_str(), py::none());
@@ -300,6 +302,8 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
     return Operand::none();
   };
   const auto typed = [&](const Operand& target) {
+    if (target.form == Form::kLive)
+      return set_attribute(target, name, value, site), Operand::none();
     const bool exploded = target.form == Form::kInstance;
     const py::object type = class_of(target);
     const auto member = find_member(type, name);
@@ -334,13 +338,14 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
   if (receiver.object) return typed(receiver);
   if (!assumptions_.dispatches_operators && is_operator(member)) return otherwise(receiver);
   CallPath path = here_->path;
-  path.insert(path.end(),
-              {site != nullptr ? site : call_site_, &*assumptions_.members.insert(member).first});
+  path.insert(path.end(), {site != nullptr ? site : call_site_, step_of_path(member)});
   sites_.push_back({path, function_, receiver.reg, member});
   const auto found = assumptions_.receivers.find(path);
   if (found == assumptions_.receivers.end()) return otherwise(receiver);
 
-  const auto& [types, rest] = found->second;
+  std::vector<py::object> types = found->second.first;
+  const Receivers& rest = found->second.second;
+  std::erase_if(types, [&](auto& each) { return !PyType_Check(each.ptr()) && !has_number(each); });
   if (is_operator(member) &&
       (operators_dispatched_ += types.size()) >
           (assumptions_.asked.empty() ? kMostOperators : kMostOperators / 4)) {
@@ -357,8 +362,18 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
     // In a register of its own, so that the next question about it leaves these classes out.
     if (i == types.size())
       return otherwise(is_special(member) ? emit(Op::kMove, {receiver}) : receiver);
-    const auto as_this = [&] { return typed(Operand::in(receiver.reg, types[i])); };
+    const bool is_class = PyType_Check(types[i].ptr());
+    const auto as_this = [&] {
+      return typed(is_class
+                       ? Operand::in(receiver.reg, types[i])
+                       : read_object(types[i], name_for_people(py::type::handle_of(types[i]))));
+    };
     if (i + 1 == types.size() && !rest.other) return as_this();
+    if (!is_class) {
+      const Operand number = Operand::in(out_->constant(plain_value(types[i])));
+      return choose(emit(Op::kCompare, {receiver, number}, "is"), as_this,
+                    [&] { return from(i + 1); });
+    }
     const Operand type = emit(Op::kCallLibrary, {receiver}, "builtins.type");
     return choose(compare("is", type, class_test(Operand::live(types[i]))), as_this,
                   [&] { return from(i + 1); });

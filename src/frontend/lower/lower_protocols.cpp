@@ -14,6 +14,7 @@ Operand Lowerer::with_method(const Operand& receiver, const std::string& name, c
                              const std::function<Operand(const Operand&, const Operand&)>& use,
                              const Typed& otherwise) {
   const auto typed = [&](const Operand& object) {
+    if (object.form == Form::kLive) return use(object, object);  // A numbered function is called.
     const auto member = find_member(class_of(object), name);
     const Operand method = member ? Operand::live(member->value) : Operand::none();
     const bool has_it = definition(method) != nullptr && (!usable || usable(class_of(object)));

@@ -20,6 +20,22 @@ py::object borrowed(py::handle object) {
   return py::reinterpret_borrow<py::object>(object);
 }
 
+// Whether looking for it runs none of the job's code.
+bool is_searched_by_identity(py::handle dict, py::handle key) {
+  const auto is_bare = [](py::handle each) {
+    const PyTypeObject* const type = Py_TYPE(each.ptr());
+    return type->tp_hash == PyBaseObject_Type.tp_hash &&
+           type->tp_richcompare == PyBaseObject_Type.tp_richcompare;
+  };
+  return PyDict_Check(dict.ptr()) && is_bare(key) && std::all_of(dict.begin(), dict.end(), is_bare);
+}
+
+// Any other text might show an address, or run the job's code.
+std::string name_of_item(const Operand& table, py::handle key) {
+  return fmt::format("{}[{}]", table.names[0],
+                     is_literal(key) ? py::repr(key).cast<std::string>() : "...");
+}
+
 }  // namespace
 
 // For getattr, which needs to know each name.
@@ -76,14 +92,14 @@ std::optional<std::vector<Operand>> Lowerer::unrolled(const Operand& iterable) {
 
 std::optional<Operand> Lowerer::known_item(const Operand& container, const Operand& index) {
   if (container.form != Form::kContainer) return std::nullopt;
-  const auto key = settled_value(index);
-  if (!key || !is_literal(*key)) return std::nullopt;
+  const auto key = index.form == Form::kInstance ? index.object : settled_value(index);
+  if (!key || !(is_literal(*key) || is_searched_by_identity(container.object, *key)))
+    return std::nullopt;
   const auto item =
       py::reinterpret_steal<py::object>(PyObject_GetItem(container.object.ptr(), key->ptr()));
   PyErr_Clear();
   if (!item) return std::nullopt;
-  return read_object(item,
-                     fmt::format("{}[{}]", container.names[0], py::repr(*key).cast<std::string>()));
+  return read_object(item, name_of_item(container, *key));
 }
 
 // A library function that only goes through such tables, and whose result a loop takes at once.
@@ -167,9 +183,7 @@ std::optional<Operand> Lowerer::choice_in(const Operand& table, const Operand& k
     if (!is_literal(label) && !(is_job_enum(type) && is_bare_value_class(type)))
       return std::nullopt;
     places[label] = py::len(places);
-    choice.items.push_back(
-        read_object(borrowed(value),
-                    fmt::format("{}[{}]", table.names[0], py::repr(label).cast<std::string>())));
+    choice.items.push_back(read_object(borrowed(value), name_of_item(table, label)));
   }
   const Operand known = read_object(places, table.names[0]);
   choice.items[0] =
@@ -226,7 +240,7 @@ Operand Lowerer::for_each_choice(const Operand& choice, const Typed& use) {
     const auto this_one = [&] {
       // Its calls are apart from those of the others.
       CallPath path = here_->path;
-      path.push_back(&*assumptions_.members.insert(std::to_string(place)).first);
+      path.push_back(step_of_path(std::to_string(place)));
       const Scoped apart(here_->path, std::move(path));
       return use(choice.items[place + 1]);
     };
@@ -263,9 +277,7 @@ std::optional<Operand> Lowerer::known_view(const Operand& container, const Node&
   }
   std::vector<Operand> items;
   for (auto [key, value] : py::dict(container.object)) {
-    const std::string name =
-        fmt::format("{}[{}]", container.names[0], py::repr(key).cast<std::string>());
-    Operand item = read_object(borrowed(value), name);
+    Operand item = read_object(borrowed(value), name_of_item(container, key));
     items.push_back(method == Operation::kItems
                         ? Operand::tuple({read_object(borrowed(key), "key"), item})
                         : item);

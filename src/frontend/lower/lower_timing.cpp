@@ -254,9 +254,9 @@ void Lowerer::require_method(const Operand& receiver, const Node& method) {
   when(compare("is", receiver, Operand::none()), [&] { fail(Operand::none()); });
 }
 
-void Lowerer::check_timing() {
+void Lowerer::check_timing(ClassFlow& flow) {
   if (late_lookups_.empty() && read_aheads_.empty() && dropped_iterators_.empty()) return;
-  const analysis::Survey survey(result_.lowered);
+  const analysis::Survey& survey = flow.survey();
   const Inference& inference = survey.inference;
   const std::vector<Function>& functions = survey.loop.program.functions;
   for (const auto& [function, iterator] : dropped_iterators_) {

@@ -19,9 +19,10 @@
 namespace chunkwise {
 
 struct Assumptions {
-  std::set<Place> assigned;   // By the loop. Any other place is taken to keep its value.
-  std::set<PyObject*> whole;  // Instances that are not used through their attributes alone.
-  // The classes of the objects on which methods and properties are looked up.
+  std::set<Place> assigned;           // By the loop. Any other place is taken to keep its value.
+  std::set<PyObject*> whole;          // Instances that are not used through their attributes alone.
+  std::vector<py::object> to_number;  // Unless they are whole.
+  // The classes, and the numbered objects, on which methods and properties are looked up.
   std::map<CallPath, std::pair<std::vector<py::object>, Receivers>> receivers;
   // Classes, with members that some instance in the loop hides by an attribute of its own.
   std::set<std::pair<PyObject*, std::string>> hidden;
@@ -48,8 +49,17 @@ struct Assumptions {
   bool iterators_are_real = false;    // Likewise some other iterator of the library's.
   bool closes_groups = false;         // A pass leaves no group of groupby to the driver.
   bool keeps_lazy = false;  // Lazy collections are described as held, and the caller sees to them.
-  Names members;            // The names in those paths.
 };
+
+// A name that lasts, for a CallPath.
+const void* step_of_path(const std::string& name);
+
+inline constexpr const char* kTwinMethods = "a method that was looked up twice";
+
+// A member that no class has, and every numbered object.
+inline constexpr const char* kOnlyNumbered = "<itself>";
+
+bool is_generator_of_numbers(py::handle object);  // A seeded random.Random.
 
 bool is_logger(py::handle object);  // One that has only the library's code.
 
@@ -125,7 +135,7 @@ class Lowerer {
   void lower_rest();
   SourceLine line_of(const Node& node);
   void check_assumptions();
-  void check_receivers();
+  void check_receivers(ClassFlow& flow);
   void check_questions(ClassFlow& flow);
   bool may_be_out_of_step(size_t last_inner) const;
   bool changes_outer_object(size_t last_inner) const;
@@ -140,6 +150,7 @@ class Lowerer {
   void describe_stand_in(VariableIndex index, py::object object);
   Value with_factories(const Value& value);
 
+  void describe_uses(ClassFlow& flow);
   void describe_uses(VariableIndex index, ClassFlow& flow);
   Leaders find_leaders(VariableIndex index);
   void describe_model_lists();
@@ -222,7 +233,7 @@ class Lowerer {
   bool is_surely_started(const Node& iterator) const;
   Operand waiting(const Operand& iterable);
   void require_method(const Operand& receiver, const Node& method);
-  void check_timing();
+  void check_timing(ClassFlow& flow);
 
   // outputs.cpp
   void write_to(const py::object& method, const Operand& argument);
@@ -242,6 +253,19 @@ class Lowerer {
   // containers.cpp
   std::optional<Operand> read_copy(const py::object& object, const std::string& name);
   void check_copies();
+
+  // numbering.cpp
+  bool may_explode(py::handle instance) const;
+  void note_functions_in(const Value& value);
+  void find_numberable();
+  void give_numbers();
+  bool has_number(py::handle object) const;
+  Operand for_each_numbered(const Operand& value, const Typed& use, const Typed& otherwise);
+  std::optional<Operand> class_of_numbered(const Operand& value);
+  void check_numbers(const analysis::Survey& survey);
+
+  // lower_draws.cpp
+  std::optional<Operand> call_of_generator(const py::object& callee, Arguments& arguments);
 
   // births.cpp
   void note_birth(const Place& attribute);
@@ -439,8 +463,9 @@ class Lowerer {
   std::vector<std::vector<const void*>>
       mutables_;  // Likewise: the mutable objects that it reaches.
   std::map<std::pair<PyObject*, PyObject*>, FunctionIndex> functions_;
-  std::set<Place> settled_;       // Places whose values were relied on.
-  std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
+  std::set<Place> settled_;                  // Places whose values were relied on.
+  std::set<PyObject*> exploded_;             // Instances whose attributes are variables.
+  std::vector<PyObject*> passed_functions_;  // Live ones that are values.
   std::vector<Site> sites_;
   std::vector<Attempt> attempts_;
   std::vector<CacheKey> cache_keys_;
@@ -463,6 +488,7 @@ class Lowerer {
   bool lets_errors_out_ = false;   // Of a function, taking it that none of its callers catches.
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
+  bool has_twin_methods_ = false;   // In a variable that has been described.
   bool stops_for_first_use_ = false;
   bool stops_for_code_ = false;  // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
+#include "base/codec.h"
 #include "base/probe.h"
 #include "base/text.h"
 #include "program/operations.h"
@@ -245,17 +246,22 @@ class Speller {
 
 }  // namespace
 
-bool spell_out_records(LoweredLoop& lowered) {
-  if (!may_have_records(lowered)) return true;
-  const analysis::Survey survey(lowered);
+SpeltOut spell_out_records(LoweredLoop& lowered,
+                           const std::function<const analysis::Survey&()>& get_survey) {
+  if (!may_have_records(lowered)) return SpeltOut::kUnchanged;
+  const analysis::Survey& survey = get_survey();
+  const Bytes before = encode(lowered.program);
   bool reads_by_name = false;
   for (FunctionIndex index = 0; index < lowered.program.functions.size(); ++index) {
     Speller speller(lowered.program, index, survey);
-    if (!speller.run()) return false;
+    if (!speller.run()) return SpeltOut::kImpossible;
     reads_by_name |= speller.reads_by_name;
   }
-  return !reads_by_name || analysis::columns_named(analysis::Loop(lowered)).size() ==
-                               lowered.program.record_columns.size();
+  if (reads_by_name && analysis::columns_named(analysis::Loop(lowered)).size() !=
+                           lowered.program.record_columns.size()) {
+    return SpeltOut::kImpossible;
+  }
+  return encode(lowered.program) == before ? SpeltOut::kUnchanged : SpeltOut::kChanged;
 }
 
 }  // namespace chunkwise

@@ -79,6 +79,15 @@ Cell make(const Call& call) {
   return dict;
 }
 
+template <Tag kTag>
+Cell from_keys(const Call& call) {
+  if (!call.takes(1, 2)) return kDeclined;
+  const Cell dict = call.machine.heap().table(kTag);
+  for (const Cell key : items_of(call.machine, call[0]))
+    insert(call.machine, table_of(dict), key) = call.size() == 2 ? call[1] : Cell::none();
+  return dict;
+}
+
 Cell get(const Call& call) {
   if (!call.takes(2, 3) || !is(call[0], kDicts)) return kDeclined;
   if (const Cell* value = find(call.machine, table_of(call[0]), call[1])) return *value;
@@ -196,6 +205,8 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallLibrary, "collections.defaultdict", make<Tag::kDefaultDict>},
     {Op::kCallLibrary, "collections.Counter", make<Tag::kCounter>},
     {Op::kCallLibrary, "collections.OrderedDict", make<Tag::kOrderedDict>},
+    {Op::kCallLibrary, "builtins.dict.fromkeys", from_keys<Tag::kDict>},
+    {Op::kCallLibrary, "collections.OrderedDict.fromkeys", from_keys<Tag::kOrderedDict>},
     {Op::kCallMethod, "get", get},
     {Op::kCallMethod, "setdefault", set_default},
     {Op::kCallMethod, "pop", pop},

@@ -150,31 +150,4 @@ void stop_at_twin_sets(Loop& loop) {
   }
 }
 
-void fix_set_orders(Loop& loop) {
-  const auto definitions = sole_definitions(loop.body());
-  std::map<const Instruction*, VariableIndex> loops;
-  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
-    const Instruction* source =
-        instruction.op == Op::kForEach ? definitions[instruction.arguments[0]] : nullptr;
-    if (source != nullptr && source->op == Op::kLoad &&
-        (kinds_of(loop.facts[source->index].value.kind()) & kSets) != 0) {
-      loops[&instruction] = source->index;
-    }
-  });
-  if (loops.empty()) return;
-  const Loop before = loop;
-  IndexSet sets;
-  rewrite(loop.body(), loop.body().body, [&](Instruction& instruction, Builder& out) {
-    const auto found = loops.find(&instruction);
-    if (found == loops.end()) return false;
-    sets.insert(found->second);
-    const Value set = loop.facts[found->second].value;
-    instruction.arguments[0] = out.load(
-        loop.add_variable(loop.name_of(found->second) + " in order",
-                          Value::of_items(Kind::kList, {set.items().begin(), set.items().end()})));
-    return false;
-  });
-  if (Inference(loop).written.intersects(sets)) loop = before;
-}
-
 }  // namespace chunkwise::analysis

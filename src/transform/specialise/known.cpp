@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "program/compare.h"
+#include "program/numbered.h"
 #include "program/operations.h"
 
 namespace chunkwise::analysis {
@@ -61,6 +62,11 @@ std::optional<int64_t> of_ints(const Name& symbol, int64_t a, int64_t b) {
   if (among(symbol, {Operation::kFloorDivide, Operation::kModulo}) && a >= 0 && b > 0)
     return symbol == Operation::kModulo ? a % b : a / b;
   return fails ? std::nullopt : std::optional(result);
+}
+
+bool are_numbered(Fact left, Fact right, const Program& program) {
+  return left->is(Known::Form::kFixed) && right->is(Known::Form::kFixed) &&
+         is_numbered(left->value, program) && is_numbered(right->value, program);
 }
 
 }  // namespace
@@ -227,6 +233,7 @@ Fact Folder::get_attribute(Fact owner, const std::string& name) {
 std::optional<bool> Folder::identical(Fact left, Fact right) const {
   if (left->is_fixed(kNone)) std::swap(left, right);
   if (is_class(left) && is_class(right)) return left->value == right->value;
+  if (are_numbered(left, right, program_)) return left->value.number() == right->value.number();
   if (!right->is_fixed(kNone)) return std::nullopt;
   if (left->is(Form::kFixed)) return left->is_fixed(kNone);
   const bool is_something = left->is(Form::kTuple) || left->is(Form::kRecord) ||
@@ -251,7 +258,8 @@ std::optional<bool> Folder::contains(Fact container, Fact key) const {
 
 Fact Folder::compare(const Name& relation, Fact left, Fact right) {
   std::optional<bool> holds;
-  if (relation.has(kIdentifies)) {
+  if (relation.has(kIdentifies) ||
+      (relation == Operation::kEqual && are_numbered(left, right, program_))) {
     holds = identical(left, right);
   } else if (relation.has(kSearches)) {
     holds = contains(right, left);

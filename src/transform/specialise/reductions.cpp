@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "program/compare.h"
+#include "program/numbered.h"
 #include "program/operations.h"
 #include "transform/specialise/specialiser.h"
 
@@ -65,7 +66,10 @@ Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const 
   }
   if (call.op == Op::kCompare && is_list) {
     if (walk.is_certain()) return emit(call, {arguments[0], folder_.tuple(items)});
-    if (!may_search || !arguments[0]->is_fixed(kStr)) return nullptr;
+    const bool is_simple =
+        arguments[0]->is_fixed(kStr) ||
+        (arguments[0]->is(Form::kFixed) && is_numbered(arguments[0]->value, program_));
+    if (!may_search || !is_simple) return nullptr;
     const auto equals = [&](Fact item) { return apply(Op::kCompare, "==", {item, arguments[0]}); };
     return first_that(entries, equals, constantly(name == Operation::kIn),
                       constantly(name != Operation::kIn));
