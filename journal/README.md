@@ -205,6 +205,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 ## Users and operators
 
+- [Upgrading while the cluster serves](rolling-upgrades.md)
 - [Tokens and rights without a round trip](access.md)
 - [Progress, listings and pictures, at no cost to the job](watching-jobs.md)
 - [The page shows where time goes, and how old its figures are](page-shows-time-and-age.md)

@@ -579,6 +579,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1461: A deep tree of rule objects takes half a minute to plan](hang-1461-a-deep-tree-of-rules-plans-slowly.md)
 - [hang-1460: A purge waited for ever for an intake file, after a restart](hang-1460-a-forgotten-commit-held-up-a-purge.md)
 - [hang-1035: A node that reached only the leader got more ranges](hang-1035-a-node-that-reached-only-the-leader.md)
+- [hang-1036: Jobs timed out while Python was patched on some machines](hang-1036-python-patched-on-some-machines.md)
 - hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)
 - hang-7: [Commands and saves stayed on a node that was cut off, and a lost reply cost 35 s](hang-7-commands-and-saves-on-a-node-that-is-cut-off.md)
 - hang-7: [Clients did not get away from a node that could not serve them](hang-7-failover-fails.md)

@@ -29,7 +29,8 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   explicit Encoder(Bytes& out, size_t most = SIZE_MAX)
       : OutputArchive(this), out_(out), most_(most) {}
 
-  static constexpr uint32_t format() { return kFieldsFormat; }
+  uint32_t format() const { return format_; }
+  void set_format(uint32_t format) { format_ = format; }
   void write(const void* data, size_t size) {
     if (size > out_.capacity() - out_.size()) [[unlikely]]
       grow(size);
@@ -47,6 +48,7 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
 
   Bytes& out_;
   size_t most_;
+  uint32_t format_ = kFieldsFormat;
 };
 
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
@@ -129,19 +131,22 @@ void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
 }
 
 template <class T>
-Bytes encode(const T& value) {
+Bytes encode(const T& value, uint32_t format = kFieldsFormat) {
   Bytes out;
   Encoder encoder(out);
+  encoder.set_format(format);
   encoder(value);
   return out;
 }
 
 // None, and soon, if it takes much more than `most` bytes.
 template <class T>
-std::optional<Bytes> encode_if_short(const T& value, size_t most) {
+std::optional<Bytes> encode_if_short(const T& value, size_t most, uint32_t format = kFieldsFormat) {
   Bytes out;
   try {
-    Encoder(out, most)(value);
+    Encoder encoder(out, most);
+    encoder.set_format(format);
+    encoder(value);
   } catch (const Encoder::TooLong&) {
     return std::nullopt;
   }

@@ -1,3 +1,4 @@
+#include <ranges>
 #include <thread>
 
 #include "cli/commands.h"
@@ -49,12 +50,60 @@ void print_maintenance(const Json& status) {
 }
 
 void print_nodes(const Json& status) {
-  constexpr std::string_view kRow = "{:>5}  {:<22} {:<9} {:>4} {:>7}  {}\n";
-  fmt::print(kRow, "node", "address", "state", "cell", "ranges", "log");
+  constexpr std::string_view kRow = "{:>5}  {:<22} {:<9} {:>4} {:>7}  {:<7} {}\n";
+  fmt::print(kRow, "node", "address", "state", "cell", "ranges", "log", "domain");
   for (const Json& node : status["nodes"]) {
     fmt::print(kRow, text_of(node["id"]), text_of(node["address"]), state_of(node),
                text_of(node["cell"]), text_of(node["ranges"]),
-               role_in(status["log"], node["address"]));
+               role_in(status["log"], node["address"]),
+               node["domain"] == node["address"] ? "" : text_of(node["domain"]));
+  }
+}
+
+// What `describe` says of the nodes, each with "all nodes" or the like of "nodes 1, 4".
+std::map<std::string, std::string> group_nodes(
+    const Json& status, const std::function<std::string(const Json&)>& describe) {
+  std::map<std::string, std::vector<std::string>> ids;
+  for (const Json& node : status["nodes"]) {
+    ids[describe(node)].push_back(text_of(node["id"]));
+  }
+  std::map<std::string, std::string> groups;
+  for (const auto& [text, some] : ids) {
+    groups[text] = ids.size() == 1 ? "all nodes"
+                                   : fmt::format("node{} {}", some.size() > 1 ? "s" : "",
+                                                 fmt::join(some, ", "));
+  }
+  return groups;
+}
+
+void print_software(const Json& status) {
+  if (!status.contains("protocol") || status["nodes"].empty()) return;
+  const auto builds = group_nodes(status, [](const Json& node) {
+    const std::string build = text_of(node["build"]);
+    return fmt::format("{} (protocol {})", build.empty() ? "unknown" : build,
+                       text_of(node["protocol"]));
+  });
+  for (const auto& [build, nodes] : builds) {
+    fmt::print("Build {}: {}.\n", build, nodes);
+  }
+  const auto is_newer = [&](const Json& node) { return node["protocol"] > status["protocol"]; };
+  if (std::ranges::any_of(status["nodes"], is_newer)) {
+    fmt::print(
+        "Protocol {} is in force, so the upgrade can be rolled back until `chunkwise "
+        "finish-upgrade`.\n",
+        text_of(status["protocol"]));
+  }
+  const auto crews = group_nodes(status, [](const Json& node) { return text_of(node["crew"]); });
+  if (crews.size() > builds.size()) {
+    fmt::print("Python, time zones or packages differ, so jobs run apart on: {}.\n",
+               fmt::join(std::views::values(crews), "; "));
+  }
+  if (!status["nodes"].front().contains("settings")) return;
+  const auto settings = group_nodes(status, [](const Json& node) {
+    return fmt::to_string(fmt::join(node["settings"].get<std::vector<std::string>>(), " "));
+  });
+  for (const auto& [given, nodes] : settings) {
+    fmt::print("Settings of {}: {}\n", nodes, given.empty() ? "the defaults" : given);
   }
 }
 
@@ -113,6 +162,7 @@ void print_status(const Target& target, bool as_json) {
         text_of(node["address"]));
   }
   print_maintenance(status);
+  print_software(status);
   fmt::print("\n");
   print_nodes(status);
   if (!status["tables"].empty()) fmt::print("\n");
@@ -159,19 +209,27 @@ void set_maintenance(const Target& target, const Address& address, const std::st
              text_of(answer["until"]), fmt::join(nodes, ", "));
 }
 
-void wait_until_stoppable(const Target& target, const Address& node, Duration patience) {
+void wait_until_stoppable(const Target& target, const Address& address, const std::string& domain,
+                          Duration patience) {
   constexpr Duration kPollInterval = 100ms;
   const auto client = target.connect();
   const Time deadline = std::chrono::steady_clock::now() + patience;
+  const Json nodes = domain.empty() ? Json{{"address", address}} : Json{{"domain", domain}};
   while (true) {
-    const Json answer = client->post("/v1/can-stop", {{"address", node}});
+    const Json answer = client->post("/v1/can-stop", nodes);
     if (answer["safe"] == true) return;
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw Error(ErrorCode::kUnavailable, "it is not safe to stop {}: {}", node,
+      throw Error(ErrorCode::kUnavailable, "it is not safe to stop {}: {}", address + domain,
                   text_of(answer["reason"]));
     }
     std::this_thread::sleep_for(kPollInterval);
   }
+}
+
+void finish_upgrade(const Target& target) {
+  const Json answer = target.connect()->change("POST", "/v1/finish-upgrade", Json::object());
+  fmt::print("Protocol {} is in force. Builds that do not speak it can no longer join.\n",
+             text_of(answer["protocol"]));
 }
 
 void trust_disks(const Target& target) {

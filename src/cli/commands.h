@@ -49,8 +49,10 @@ void drain_node(const Target& target, const Address& node, bool cancel);
 // For the nodes at `address`, or else those of `domain`. With no time, it ends it.
 void set_maintenance(const Target& target, const Address& address, const std::string& domain,
                      Duration time);
-// Throws kUnavailable, with the reason, if stopping the node is still unsafe after `patience`.
-void wait_until_stoppable(const Target& target, const Address& node, Duration patience);
+// Throws kUnavailable, with the reason, if stopping those is still unsafe after `patience`.
+void wait_until_stoppable(const Target& target, const Address& address, const std::string& domain,
+                          Duration patience);
+void finish_upgrade(const Target& target);
 void trust_disks(const Target& target);
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 void replace_secret(const std::filesystem::path& folder);

@@ -298,7 +298,8 @@ void restart_local_cluster(const UpOptions& options) {
     }
     // Fewer nodes have no majority without each other, however long one waits.
     if (nodes.size() >= kDefaultNodes) {
-      wait_until_stoppable({options.folder}, node.address, from_seconds(options.timeout_seconds));
+      wait_until_stoppable({options.folder}, node.address, "",
+                           from_seconds(options.timeout_seconds));
     }
     fmt::print("restarting {}\n", node.address);
     stop_nodes({node});

@@ -507,19 +507,24 @@ class CommandLine {
     CLI::App& maintenance = add_client_command(
         "maintenance", "Take nodes out for a time, without their data being copied again",
         [this] { set_maintenance(target_, drained_, domain_, from_seconds(60 * minutes_)); });
-    CLI::App& nodes = *maintenance.add_option_group("Which nodes")->require_option(1);
-    nodes.add_option("node", drained_, "Its HOST:PORT, or HOST for all of a machine's");
-    nodes.add_option("--domain", domain_, "All the nodes of this failure domain");
+    const auto add_which_nodes = [this](CLI::App& command) {
+      CLI::App& nodes = *command.add_option_group("Which nodes")->require_option(1);
+      nodes.add_option("node", drained_, "Its HOST:PORT, or HOST for all of a machine's");
+      nodes.add_option("--domain", domain_, "All the nodes of this failure domain");
+    };
+    add_which_nodes(maintenance);
     CLI::App& time = *maintenance.add_option_group("For how long")->require_option(1);
     time.add_option("--minutes", minutes_, "From now")->check(CLI::Range(0.01, 7.0 * 24 * 60));
     time.add_flag("--end", cancel_, "Take them back now");
     CLI::App& can_stop = add_client_command(
-        "can-stop", "Succeed if the cluster can do without a node",
-        [this] { wait_until_stoppable(target_, drained_, from_seconds(wait_seconds_)); });
-    can_stop.add_option("node", drained_, "Its HOST:PORT, or HOST for all of a machine's")
-        ->required();
+        "can-stop", "Succeed if the cluster can do without a node, a machine or a zone",
+        [this] { wait_until_stoppable(target_, drained_, domain_, from_seconds(wait_seconds_)); });
+    add_which_nodes(can_stop);
     can_stop.add_option("--wait", wait_seconds_, "Seconds to wait for that")
         ->check(CLI::Range(0.0, 1e6));
+    add_client_command("finish-upgrade",
+                       "Turn a new release's formats on; there is then no way back",
+                       [this] { finish_upgrade(target_); });
     add_client_command("trust-disks", "Let a waiting commit log go on with the disks that are left",
                        [this] { trust_disks(target_); })
         .add_flag("--accept-loss", accept_loss_, "Acknowledged writes may be lost")

@@ -264,7 +264,28 @@ void ClusterView::set_health(Health health) {
   forget_derived();
 }
 
+void ClusterView::set_software(Software software) {
+  software_ = std::move(software);
+  has_other_crews_.reset();
+  if (on_new_software) on_new_software();
+}
+
+const Software& ClusterView::software_of(NodeId node) const {
+  const NodeInfo* info = node == self_ ? nullptr : layout_.node(node);
+  return info != nullptr ? info->software : software_;
+}
+
+bool ClusterView::has_other_crews() const {
+  if (!has_other_crews_) {
+    has_other_crews_ = std::ranges::any_of(layout_.nodes(), [&](const auto& entry) {
+      return entry.second.software.crews != software_.crews;
+    });
+  }
+  return *has_other_crews_;
+}
+
 void ClusterView::forget_derived() {
+  has_other_crews_.reset();
   lost_.reset();
   without_majority_.reset();
   unchecked_ranges_.reset();

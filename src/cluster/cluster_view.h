@@ -68,6 +68,16 @@ class ClusterView {
   // It has left the cluster, or is draining and has no range left.
   bool is_drained() const;
 
+  // This node's own, which the layout has a moment later.
+  const Software& software() const { return software_; }
+  void set_software(Software software);
+  std::function<void()> on_new_software;
+  // One that the layout lacks is taken to be like this node.
+  const Software& software_of(NodeId node) const;
+  bool has_this_build(NodeId node) const { return software_of(node).build == software_.build; }
+  // Whether any node is in other crews than this one.
+  bool has_other_crews() const;
+
   // The layout as of epoch().
   const Layout& layout() const { return layout_; }
   Epoch epoch() const { return epoch_.get(); }
@@ -150,6 +160,7 @@ class ClusterView {
   Env& env_;
   const ClusterSettings& settings_;
   Incarnation incarnation_;
+  Software software_;
   NodeId self_;
   CellId cell_;
   Layout layout_;
@@ -172,6 +183,7 @@ class ClusterView {
   Time health_time_;
   mutable std::optional<std::vector<const Range*>> lost_;
   mutable std::optional<std::set<CellId>> dead_cells_;
+  mutable std::optional<bool> has_other_crews_;
   mutable std::optional<std::vector<const Range*>> without_majority_;
   mutable std::optional<std::vector<const Range*>> unchecked_ranges_;
   mutable std::map<CellId, absl::InlinedVector<NodeId, 2>> relays_;

@@ -62,7 +62,7 @@ inline constexpr Epoch kLastEpoch{UINT64_MAX};
 
 struct WholeLayout {
   Horizon horizon;
-  Bytes layout;  // A LayoutChange.
+  Bytes layout;  // A LayoutChange, as in base/versioned.h.
   Stamp history;
 
   CW_FIELDS(horizon, layout, history)

@@ -55,14 +55,6 @@ const NodeInfo* Layout::node_at(const Address& address) const {
   return id == nullptr ? nullptr : node(*id);
 }
 
-uint32_t Layout::protocol() const {
-  uint32_t oldest = kProtocol;
-  for (const auto& [id, node] : members_->nodes) {
-    oldest = std::min(oldest, node.protocol);
-  }
-  return oldest;
-}
-
 const TableInfo* Layout::table(TableId id) const {
   return find_in(tables_, id);
 }
@@ -273,6 +265,7 @@ void Layout::keep_purge_of(const TableInfo& dropped) {
 
 void Layout::apply(const LayoutChange& change) {
   version_ = change.epoch;
+  protocol_ = std::max(protocol_, change.protocol);
   for (const NodeInfo& node : change.nodes) {
     put_node(node);
   }
@@ -344,7 +337,8 @@ FrozenLayout Layout::freeze() const {
            .emptyings = emptyings_,
            .tags = values_of(tags_),
            .dropped_purges = dropped_purges_,
-           .leased = leased_},
+           .leased = leased_,
+           .protocol = protocol_},
           values_of(placed_->ranges)};
 }
 

@@ -20,8 +20,10 @@
 
 #include "base/ids.h"
 #include "base/key.h"
+#include "base/protocol.h"
 #include "base/schema.h"
 #include "cluster/copy_on_write.h"
+#include "cluster/software.h"
 #include "cluster/users.h"
 #include "io/network.h"
 #include "storage/retention.h"
@@ -62,6 +64,7 @@ struct NodeInfo {
   // If set, when the trim epoch stopped waiting for it. Some of its copies may be too old to catch
   // up, so none counts as safe until a later trim finds that it has them all.
   Epoch left_behind;
+  Software software;
 
   bool takes_data() const { return !draining && !dedicated; }
   bool is_staying() const { return !draining && !maintenance; }
@@ -75,7 +78,7 @@ struct NodeInfo {
     } else {
       machine = address;
     }
-    if (archive.format() > 4) archive(left_behind);
+    if (archive.format() > 4) archive(left_behind, software);
   }
 };
 
@@ -218,10 +221,12 @@ struct LayoutChange {
   DroppedPurges dropped_purges;  // Only in a whole layout.
   LeasedTables leased;           // New or changed. kNotLeased is for one that no longer is.
   TableId loaded;                // If any, this epoch is its `last_load`.
+  uint32_t protocol = 0;         // If any, it is in force from here on.
 
   bool empty() const {
     return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
-           !users.version && tags.empty() && removed_tags.empty() && leased.empty() && !loaded;
+           !users.version && tags.empty() && removed_tags.empty() && leased.empty() && !loaded &&
+           protocol == 0;
   }
 
   template <class Archive>
@@ -230,6 +235,7 @@ struct LayoutChange {
     if (archive.format() > 1) archive(creator);
     if (archive.format() > 2) archive(emptyings, tags, removed_tags);
     if (archive.format() > 3) archive(dropped_purges, leased, loaded);
+    if (archive.format() > 4) archive(protocol);
   }
 };
 
@@ -278,8 +284,8 @@ class Layout {
   const std::set<NodeId>& in_maintenance() const { return in_maintenance_; }
   // How many copies new data gets.
   size_t copies() const { return std::min(kCopies, nodes().size()); }
-  // The newest that every node speaks; see base/protocol.h.
-  uint32_t protocol() const;
+  // The one that is in force; see base/protocol.h.
+  uint32_t protocol() const { return protocol_; }
 
   const std::map<TableId, TableInfo>& tables() const { return tables_; }
   const TableInfo* table(TableId id) const;
@@ -368,6 +374,7 @@ class Layout {
 
   Epoch version_;
   Epoch spans_version_;
+  uint32_t protocol_ = kFirstRollingProtocol;
   CopyOnWrite<Members> members_;
   std::map<TableId, TableInfo> tables_;
   CopyOnWrite<Placed> placed_;

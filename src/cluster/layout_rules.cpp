@@ -131,7 +131,20 @@ bool still_vouch(const Layout& layout, const Witnesses& witnesses) {
 
 LayoutChange LayoutRules::operator()(const JoinNode& join) const {
   const NodeInfo* known = layout.node_at(join.address);
-  if (known != nullptr && known->incarnation == join.incarnation) return {};
+  if (known != nullptr && known->incarnation == join.incarnation) {
+    if (known->software == join.software) return {};
+    LayoutChange change{.nodes = {*known}};
+    change.nodes.front().software = join.software;
+    return change;
+  }
+  if (layout.protocol() > std::max(join.protocol, kFirstRollingProtocol)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the cluster has finished its upgrade to protocol {}, and {} speaks only {}; start "
+                "it with the newer release",
+                layout.protocol(), join.address, join.protocol);
+  }
+  // A new cluster has no earlier build to go back to.
+  const uint32_t protocol = !ids.node && join.protocol > layout.protocol() ? join.protocol : 0;
   if ((known != nullptr ? known->incarnation : Incarnation{}) != join.replaces) {
     throw Error(ErrorCode::kStale, "another process has joined as {}", join.address);
   }
@@ -139,19 +152,32 @@ LayoutChange LayoutRules::operator()(const JoinNode& join) const {
   node.domain = join.domain.empty() ? join.address : join.domain;
   node.incarnation = join.incarnation;
   node.protocol = join.protocol;
+  node.software = join.software;
   if (known == nullptr) {
     node.id = ids.node = ids.node.next();
     node.cell = choose_cell(layout, node.domain, join.cell_size);
   }
-  if (join.machine.empty()) return {.nodes = {node}};
+  if (join.machine.empty()) return {.nodes = {node}, .protocol = protocol};
   node.machine = join.machine;
-  LayoutChange change{.nodes = {node}};
+  LayoutChange change{.nodes = {node}, .protocol = protocol};
   // Those of its host that have yet to start again after a reboot are on no other machine for that.
   for (const auto& [id, other] : layout.nodes()) {
     if (id == node.id || host_of(other.address) != host_of(node.address)) continue;
     if (other.machine != node.machine) change.nodes.emplace_back(other).machine = node.machine;
   }
   return change;
+}
+
+LayoutChange LayoutRules::operator()(const FinishUpgrade& finish) const {
+  if (finish.protocol <= layout.protocol()) return {};
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.protocol >= finish.protocol) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "{} last ran a build that speaks only protocol {}, not {}; first upgrade it, or "
+                "drain it if it is gone for good",
+                node.address, node.protocol, finish.protocol);
+  }
+  return {.protocol = finish.protocol};
 }
 
 LayoutChange LayoutRules::operator()(const DrainNode& drain) const {

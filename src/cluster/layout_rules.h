@@ -29,6 +29,7 @@ struct LayoutRules {
   bool shares_by_user = true;  // See ClusterState.
 
   LayoutChange operator()(const JoinNode& join) const;
+  LayoutChange operator()(const FinishUpgrade& finish) const;
   LayoutChange operator()(const DrainNode& drain) const;
   LayoutChange operator()(const SetMaintenance& set) const;
   LayoutChange operator()(const DedicateNodes& dedicate) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "io/host.h"
 
 namespace chunkwise {
@@ -108,6 +109,18 @@ std::set<NodeId> nodes_named(const Layout& layout, std::string_view address_or_h
     }
   }
   return named;
+}
+
+std::set<NodeId> require_nodes(const Layout& layout, std::string_view address_or_host,
+                               std::string_view domain) {
+  std::set<NodeId> nodes = nodes_named(layout, address_or_host);
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.domain == domain) nodes.insert(id);
+  }
+  if (!nodes.empty()) return nodes;
+  throw Error(ErrorCode::kInvalidInput,
+              "the cluster has no node {} {}{}; `chunkwise status` lists them",
+              domain.empty() ? "at" : "in the failure domain", address_or_host, domain);
 }
 
 }  // namespace chunkwise

@@ -39,5 +39,8 @@ NodeId most_crowded(const Layout& layout, std::span<const NodeId> nodes);
 // The node at an address or, for a host, all the nodes of its machine. In a cluster on one machine,
 // a host stands for its own container.
 std::set<NodeId> nodes_named(const Layout& layout, std::string_view address_or_host);
+// Those, and all the nodes of the failure domain. Throws kInvalidInput if there are none.
+std::set<NodeId> require_nodes(const Layout& layout, std::string_view address_or_host,
+                               std::string_view domain);
 
 }  // namespace chunkwise

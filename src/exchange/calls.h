@@ -11,6 +11,7 @@ namespace chunkwise::exchange {
 template <class Body>
 struct Routed {
   static constexpr std::string_view kMethod = Body::kMethod;
+  static constexpr bool kOneBuild = true;
   static constexpr bool kCancellable = true;
   using Reply = typename Body::Reply;
 
@@ -24,6 +25,7 @@ struct Routed {
 template <class Body>
 struct RoutedBatch {
   static constexpr std::string_view kMethod = Body::kBatchMethod;
+  static constexpr bool kOneBuild = true;
   using Reply = std::vector<typename Body::Reply>;
 
   std::vector<Routed<Body>> calls;

@@ -32,11 +32,12 @@ struct Inventory {
   // Nodes that earlier attempts lost state on. One may answer the driver's node and not its peers.
   std::set<NodeId> avoided;
   uint32_t losses = 0;  // That have made the job start again, since its last checkpoint.
+  uint64_t crew = 0;    // Only its nodes may keep the job's rows; see cluster/software.h.
 
   bool keeps_runs_of(uint64_t generation) const;
 
   CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds, avoided,
-            losses)
+            losses, crew)
 };
 
 // Names a round's large arguments (broadcast.h).

@@ -53,7 +53,7 @@ NodeId Router::node_in_seat(size_t seat, CellId cell, const std::set<NodeId>& av
 bool Router::may_keep_rows(NodeId node, const Inventory& job) const {
   const NodeInfo* info = view_.layout().node(node);
   return info != nullptr && !info->draining && !view_.is_spared(*info) && !seems_down(node) &&
-         !job.avoided.contains(node);
+         !job.avoided.contains(node) && view_.software_of(node).is_in(job.crew);
 }
 
 bool Router::is_meshed() const {

@@ -62,6 +62,8 @@ class Space {
   const std::set<NodeId>& avoided() const { return inventory_.avoided; }
   void avoid(const std::set<NodeId>& nodes);
   void note_losses(uint32_t losses) { inventory_.losses = losses; }
+  uint64_t crew() const { return inventory_.crew; }
+  void set_crew(uint64_t crew) { inventory_.crew = crew; }
   // A loss would cost only what has been done since.
   void date_from(Time time) { started_ = time; }
 

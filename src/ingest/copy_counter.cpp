@@ -25,7 +25,7 @@ CopyCounter::CopyCounter(Env& env, const LogMember& member, const ClusterState& 
       keeper_(keeper),
       service_(env.rpc()) {
   service_.serve<CountShortRanges>([this](CountShortRanges) { return count_short_ranges(); });
-  service_.serve<AskWhyNotStop>([this](AskWhyNotStop ask) { return why_not_stop(ask.node); });
+  service_.serve<AskWhyNotStop>([this](AskWhyNotStop ask) { return why_not_stop(std::move(ask)); });
 }
 
 Task<CopyCounter::Roll> CopyCounter::call_roll() {
@@ -96,14 +96,10 @@ Task<uint64_t> CopyCounter::count_short_ranges() {
   co_return count;
 }
 
-Task<std::string> CopyCounter::why_not_stop(Address address) {
+Task<std::string> CopyCounter::why_not_stop(AskWhyNotStop ask) {
   Roll roll = co_await call_roll();
-  const std::set<NodeId> stopping = nodes_named(state_.layout(), address);
+  const std::set<NodeId> stopping = require_nodes(state_.layout(), ask.node, ask.domain);
   std::erase_if(roll.present, [&](NodeId node) { return stopping.contains(node); });
-  if (stopping.empty()) {
-    throw Error(ErrorCode::kInvalidInput,
-                "the cluster has no node at {}; `chunkwise status` lists them", address);
-  }
   co_return why_needed(stopping, roll);
 }
 

@@ -19,9 +19,10 @@ struct CountShortRanges : Empty {
 struct AskWhyNotStop {
   static constexpr std::string_view kMethod = "ingest.ask_why_not_stop";
   using Reply = std::string;
-  Address node;  // Or a host, for all the nodes of its machine.
+  Address node;        // Or a host, for all the nodes of its machine.
+  std::string domain;  // If not empty, all the nodes of that failure domain instead.
 
-  CW_FIELDS(node)
+  CW_FIELDS(node, domain)
 };
 
 class CopyCounter {
@@ -33,7 +34,7 @@ class CopyCounter {
   using Roll = ChunkKeeper::Roll;
 
   Task<uint64_t> count_short_ranges();
-  Task<std::string> why_not_stop(Address address);
+  Task<std::string> why_not_stop(AskWhyNotStop ask);
   std::string why_needed(const std::set<NodeId>& stopping, const Roll& others) const;
   Task<Roll> call_roll();
   // Whether it has yet to become able to lose a disk, or one of three machines or domains.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
+#include "base/versioned.h"
 #include "ingest/offload.h"
 
 namespace chunkwise {
@@ -69,7 +70,7 @@ Task<Pull::Reply> Relay::on_pull(Pull pull) {
         for (const auto& whole : rounds) {
           delivery.append(*whole, pull.after, pull.node, pull.keys);
         }
-        return squeeze(encode(delivery));
+        return squeeze(encode_versioned(delivery));
       });
 }
 

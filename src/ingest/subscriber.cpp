@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/probe.h"
+#include "base/versioned.h"
 #include "cluster/state/state.h"
 #include "ingest/offload.h"
 #include "io/backoff.h"
@@ -226,8 +227,9 @@ Task<Subscriber::Arrival> Subscriber::from_relays(const Position& position) {
   }
   if (!packed) co_return Arrival{};
   const uint64_t bytes = unpacked_size(*packed);
-  Delivery delivery = co_await offload_if_large(
-      env_, bytes, [packed = std::move(*packed)] { return decode<Delivery>(unsqueeze(packed)); });
+  Delivery delivery = co_await offload_if_large(env_, bytes, [packed = std::move(*packed)] {
+    return decode_versioned<Delivery>(unsqueeze(packed));
+  });
   co_await node_.log.follow(delivery.history);
   co_return Arrival{std::move(delivery)};
 }

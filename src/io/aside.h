@@ -18,24 +18,25 @@ Task<> run_aside(std::function<void()> work);
 
 // `value` must not change until every copy of the pointer has gone.
 template <class T>
-Task<Bytes> encode_long(std::shared_ptr<const T> value) {
+Task<Bytes> encode_long(std::shared_ptr<const T> value, uint32_t format = kFieldsFormat) {
   const auto bytes = std::make_shared<Bytes>();
-  co_await run_aside([value = std::move(value), bytes] { *bytes = encode(*value); });
+  co_await run_aside(
+      [value = std::move(value), bytes, format] { *bytes = encode(*value, format); });
   co_return std::move(*bytes);
 }
 
 template <class T>
-Task<Bytes> encode_aside(T value) {
-  if (auto bytes = encode_if_short(value, kLongMessageBytes)) co_return std::move(*bytes);
-  co_return co_await encode_long(std::make_shared<const T>(std::move(value)));
+Task<Bytes> encode_aside(T value, uint32_t format = kFieldsFormat) {
+  if (auto bytes = encode_if_short(value, kLongMessageBytes, format)) co_return std::move(*bytes);
+  co_return co_await encode_long(std::make_shared<const T>(std::move(value)), format);
 }
 
 template <class T>
-Task<T> decode_aside(Bytes bytes) {
-  if (bytes.size() <= kLongMessageBytes) co_return decode<T>(bytes);
+Task<T> decode_aside(Bytes bytes, uint32_t format = kFieldsFormat) {
+  if (bytes.size() <= kLongMessageBytes) co_return decode<T>(bytes, format);
   const auto value = std::make_shared<std::optional<T>>();
-  co_await run_aside([value, owned = std::make_shared<Bytes>(std::move(bytes))] {
-    value->emplace(decode<T>(std::exchange(*owned, {})));
+  co_await run_aside([value, format, owned = std::make_shared<Bytes>(std::move(bytes))] {
+    value->emplace(decode<T>(std::exchange(*owned, {}), format));
   });
   co_return std::move(**value);
 }

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "io/task_group.h"
 
@@ -17,14 +18,17 @@ constexpr size_t kMaxBodyBytes = kMaxMessageBytes - 1024;
 enum class Kind : uint8_t { kCall, kNotice, kCancel, kReply, kFailure };
 
 // It follows the body and is followed by its own length, so that a large body is never moved.
+// Every later release must be able to read it, so it never changes.
 struct Trailer {
   Kind kind = Kind::kCall;
   uint64_t call = 0;
   std::string method;
   ErrorCode code = ErrorCode::kInternal;  // Of a failure, whose body is the error's message.
   NodeId culprit;
+  uint8_t protocol = 0;           // Of the body, if that is encoded.
+  std::optional<uint64_t> build;  // The sender's, if only that may read the body.
 
-  CW_FIELDS(kind, call, method, code, culprit)
+  CW_FIELDS(kind, call, method, code, culprit, protocol, build)
 };
 
 void attach(const Trailer& trailer, Bytes& body) {
@@ -61,9 +65,9 @@ class Rpc::Impl final : public Network::Receiver {
 
   Network& network() const { return network_; }
 
-  Task<Bytes> call(Address to, std::string_view method, Bytes request, Duration timeout,
-                   Manner manner) {
-    require_fit(request, method);
+  Task<Body> call(Address to, std::string_view method, Body request, Duration timeout,
+                  Manner manner) {
+    require_fit(request.bytes, method);
     const uint64_t id = next_call_++;
     // A clock that stands still during transfers.
     const auto clock = [&] {
@@ -72,7 +76,7 @@ class Rpc::Impl final : public Network::Receiver {
     const Time end = clock() + timeout;
     Outgoing call{to};
     outgoing_.emplace(id, &call);
-    MethodStatistics& counts = count_message(to, method, request);
+    MethodStatistics& counts = count_message(to, method, request.bytes);
     const uint64_t remote = to != network_.address() ? 1 : 0;
     counts.calling += remote;
     const absl::Cleanup forget = [&] {
@@ -81,7 +85,7 @@ class Rpc::Impl final : public Network::Receiver {
       if (manner.cancellable && !call.result) send(to, {Kind::kCancel, id}, {});
     };
 
-    if (!send(to, {Kind::kCall, id, std::string(method)}, std::move(request))) {
+    if (!send_request(to, {Kind::kCall, id, std::string(method)}, std::move(request), manner)) {
       throw Error(ErrorCode::kOverloaded, "too much is waiting to be sent to {}", to);
     }
     for (Duration left = timeout; !call.result;) {
@@ -95,10 +99,11 @@ class Rpc::Impl final : public Network::Receiver {
     co_return call.result->take();
   }
 
-  void notify(const Address& to, std::string_view method, Bytes request) {
-    require_fit(request, method);
-    count_message(to, method, request);
-    send(to, {Kind::kNotice, next_call_++, std::string(method)}, std::move(request));
+  void notify(const Address& to, std::string_view method, Body request, Manner manner) {
+    require_fit(request.bytes, method);
+    count_message(to, method, request.bytes);
+    send_request(to, {Kind::kNotice, next_call_++, std::string(method)}, std::move(request),
+                 manner);
   }
 
   void add_method(std::string_view name, Handler handler, bool cancellable, Priority priority) {
@@ -119,7 +124,11 @@ class Rpc::Impl final : public Network::Receiver {
   void on_message(const Address& from, Bytes message) override {
     ++statistics.messages_received;
     statistics.bytes_received += message.size();
-    Result<Trailer> trailer = capture([&] { return detach(message); });
+    Result<Trailer> trailer = capture([&] {
+      Trailer found = detach(message);
+      note_protocol_in_force(found.protocol);
+      return found;
+    });
     if (!trailer) {
       spdlog::warn("dropped a message from {}: {}", from, trailer.error().what());
       return;
@@ -143,6 +152,7 @@ class Rpc::Impl final : public Network::Receiver {
   }
 
   RpcStatistics statistics;
+  uint64_t build = 0;
 
  private:
   struct Method {
@@ -155,13 +165,13 @@ class Rpc::Impl final : public Network::Receiver {
   struct Outgoing {
     const Address& to;
     std::optional<Scheduler::Sleep> timeout;
-    std::optional<Result<Bytes>> result;
+    std::optional<Result<Body>> result;
 
-    void finish(Result<Bytes> outcome) {
+    void finish(Result<Body> outcome) {
       if (!result) result = std::move(outcome);
       if (timeout) timeout->interrupt();
     }
-    void fail(const Error& error) { finish(Result<Bytes>(std::make_exception_ptr(error))); }
+    void fail(const Error& error) { finish(Result<Body>(std::make_exception_ptr(error))); }
   };
 
   using CallName = std::pair<Address, uint64_t>;
@@ -194,6 +204,12 @@ class Rpc::Impl final : public Network::Receiver {
     return network_.send(to, std::move(body));
   }
 
+  bool send_request(const Address& to, Trailer trailer, Body request, Manner manner) {
+    trailer.protocol = static_cast<uint8_t>(request.protocol);
+    if (manner.one_build) trailer.build = build;
+    return send(to, trailer, std::move(request.bytes));
+  }
+
   void fail(const Address& to, uint64_t call, const Error& error) {
     send(to, {Kind::kFailure, call, "", error.code(), error.culprit()}, error.what());
   }
@@ -207,13 +223,17 @@ class Rpc::Impl final : public Network::Receiver {
     } else if (const auto call = outgoing_.find(trailer.call); call == outgoing_.end()) {
       CW_PROBE("rpc.late_reply");
     } else if (trailer.kind == Kind::kReply) {
-      call->second->finish(Result<Bytes>(std::move(body)));
+      call->second->finish(Result<Body>(Body{std::move(body), trailer.protocol}));
     } else {
       call->second->fail(Error(trailer.code, "{}", body).blaming(trailer.culprit));
     }
   }
 
   void start_handler(const Address& from, const Trailer& trailer, Bytes request) {
+    if (trailer.build && trailer.build != build) {
+      CW_PROBE("rpc.other_build");
+      throw Error(ErrorCode::kStale, "{} runs another build of Chunkwise", network_.address());
+    }
     const auto method = methods_.find(trailer.method);
     if (method == methods_.end()) {
       throw Error(ErrorCode::kUnreachable, "{} does not serve {} yet", network_.address(),
@@ -235,11 +255,13 @@ class Rpc::Impl final : public Network::Receiver {
     try {
       serving += remote;
       const absl::Cleanup served = [&] { serving -= remote; };
-      Bytes reply = co_await method->handler(std::move(request), from);
-      require_fit(reply, trailer.method);
+      Body reply = co_await method->handler({std::move(request), trailer.protocol}, from);
+      require_fit(reply.bytes, trailer.method);
       if (wants_reply) {
-        count_message(from, method->name, reply);
-        send(from, {Kind::kReply, trailer.call}, std::move(reply));
+        count_message(from, method->name, reply.bytes);
+        const auto protocol = static_cast<uint8_t>(reply.protocol);
+        send(from, {.kind = Kind::kReply, .call = trailer.call, .protocol = protocol},
+             std::move(reply.bytes));
       }
     } catch (const Error& error) {
       if (wants_reply) fail(from, trailer.call, error);
@@ -283,13 +305,17 @@ const RpcStatistics& Rpc::statistics() const {
   return impl_->statistics;
 }
 
-Task<Bytes> Rpc::call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
-                            Manner manner) {
+void Rpc::set_build(std::string_view build) {
+  impl_->build = checksum(build);
+}
+
+Task<Rpc::Body> Rpc::call_bytes(Address to, std::string_view method, Body request, Duration timeout,
+                                Manner manner) {
   return impl_->call(std::move(to), method, std::move(request), timeout, manner);
 }
 
-void Rpc::notify_bytes(const Address& to, std::string_view method, Bytes request) {
-  impl_->notify(to, method, std::move(request));
+void Rpc::notify_bytes(const Address& to, std::string_view method, Body request, Manner manner) {
+  impl_->notify(to, method, std::move(request), manner);
 }
 
 void Rpc::add_method(std::string_view method, Handler handler, bool cancellable,

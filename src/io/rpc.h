@@ -4,6 +4,7 @@
 //     static constexpr std::string_view kMethod = "ingest.fetch";  // Stable: it is on the wire.
 //     static constexpr bool kCancellable = true;                   // Optional; see Service.
 //     static constexpr bool kCarriesData = true;                   // Optional; see Rpc::call.
+//     static constexpr bool kOneBuild = true;                      // Optional; see below.
 //     using Reply = Slice;                                         // Or Empty.
 //     Epoch epoch;
 //     CW_FIELDS(epoch)
@@ -12,6 +13,9 @@
 //   Slice slice = co_await env.rpc().call(address, Fetch{epoch}, 2s);
 //
 // A request may run twice, late, or after its caller gave up, and calls are not ordered.
+//
+// Messages are encoded for the protocol in force, and say which that was (base/protocol.h). Those
+// that are kOneBuild may change freely instead: another build refuses them unread, with kStale.
 #pragma once
 
 #include <functional>
@@ -20,6 +24,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/protocol.h"
 #include "io/aside.h"
 #include "io/clock.h"
 #include "io/network.h"
@@ -62,24 +67,26 @@ class Rpc {
   template <class Request>
   Task<typename Request::Reply> call(const Address& to, const Request& request, Duration timeout) {
     return decode_reply<typename Request::Reply>(
-        call_bytes(to, Request::kMethod, encode(request), timeout, manner_of<Request>()));
+        call_bytes(to, Request::kMethod, body_of(request), timeout, manner_of<Request>()));
   }
 
   // For a request that may be long, which is then encoded on another thread.
   template <class Request>
   Task<typename Request::Reply> call(Address to, std::shared_ptr<const Request> request,
                                      Duration timeout) {
-    std::optional<Bytes> bytes = encode_if_short(*request, kLongMessageBytes);
-    if (!bytes) bytes = co_await encode_long(request);
+    Body body;
+    std::optional<Bytes> bytes = encode_if_short(*request, kLongMessageBytes, body.format());
+    if (!bytes) bytes = co_await encode_long(request, body.format());
+    body.bytes = std::move(*bytes);
     request.reset();
     co_return co_await decode_reply<typename Request::Reply>(call_bytes(
-        std::move(to), Request::kMethod, std::move(*bytes), timeout, manner_of<Request>()));
+        std::move(to), Request::kMethod, std::move(body), timeout, manner_of<Request>()));
   }
 
   // Sends at once, and wants no reply. It may be lost.
   template <class Request>
   void notify(const Address& to, const Request& request) {
-    notify_bytes(to, Request::kMethod, encode(request));
+    notify_bytes(to, Request::kMethod, body_of(request), manner_of<Request>());
   }
 
   // As in Network. A request begins with its first field, encoded.
@@ -88,10 +95,31 @@ class Rpc {
 
   const RpcStatistics& statistics() const;
 
+  void set_build(std::string_view build);
+
  private:
   friend class Service;
   class Impl;
-  using Handler = std::function<Task<Bytes>(Bytes request, Address from)>;
+  struct Body {
+    Bytes bytes;
+    uint32_t protocol = protocol_in_force();
+
+    uint32_t format() const { return format_of_protocol(protocol); }
+  };
+  using Handler = std::function<Task<Body>(Body request, Address from)>;
+
+  template <class Request>
+  static Body body_of(const Request& request) {
+    Body body;
+    body.bytes = encode(request, body.format());
+    return body;
+  }
+  template <class Reply>
+  static Task<Body> body_aside(Reply reply) {
+    Body body;
+    body.bytes = co_await encode_aside(std::move(reply), body.format());
+    co_return body;
+  }
 
   template <class Request>
   static constexpr bool is_cancellable() {
@@ -100,19 +128,22 @@ class Rpc {
   struct Manner {
     bool cancellable;
     bool carries_data;
+    bool one_build;
   };
   template <class Request>
   static constexpr Manner manner_of() {
     constexpr bool kCarriesData = requires { requires Request::kCarriesData; };
-    return {is_cancellable<Request>(), kCarriesData};
+    constexpr bool kOneBuild = requires { requires Request::kOneBuild; };
+    return {is_cancellable<Request>(), kCarriesData, kOneBuild};
   }
   template <class Reply>
-  static Task<Reply> decode_reply(Task<Bytes> call) {
-    co_return co_await decode_aside<Reply>(co_await call);
+  static Task<Reply> decode_reply(Task<Body> call) {
+    Body body = co_await call;
+    co_return co_await decode_aside<Reply>(std::move(body.bytes), body.format());
   }
-  Task<Bytes> call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
-                         Manner manner);
-  void notify_bytes(const Address& to, std::string_view method, Bytes request);
+  Task<Body> call_bytes(Address to, std::string_view method, Body request, Duration timeout,
+                        Manner manner);
+  void notify_bytes(const Address& to, std::string_view method, Body request, Manner manner);
   void add_method(std::string_view method, Handler handler, bool cancellable, Priority priority);
   void remove_method(std::string_view method);
 
@@ -136,14 +167,14 @@ class Service {
     methods_.push_back(Request::kMethod);
     rpc_.add_method(
         Request::kMethod,
-        [handler = std::move(handler)](Bytes bytes, Address from) mutable -> Task<Bytes> {
+        [handler = std::move(handler)](Rpc::Body body, Address from) mutable -> Task<Rpc::Body> {
           using Reply = typename Request::Reply;
-          auto request = co_await decode_aside<Request>(std::move(bytes));
+          auto request = co_await decode_aside<Request>(std::move(body.bytes), body.format());
           auto reply = invoke(handler, std::move(request), from);
           if constexpr (std::is_same_v<decltype(reply), Reply>) {
-            co_return co_await encode_aside(std::move(reply));
+            co_return co_await Rpc::body_aside(std::move(reply));
           } else {
-            co_return co_await encode_aside<Reply>(co_await reply);
+            co_return co_await Rpc::body_aside<Reply>(co_await reply);
           }
         },
         Rpc::is_cancellable<Request>(), priority_);

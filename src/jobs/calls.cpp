@@ -15,14 +15,14 @@ Share Share::narrow(std::vector<KeyInterval> part) const {
 void SentOrder::save(Encoder& encoder) const {
   encoder(*order.round, source, order.share, order.layout, order.silent, order.waited_nanoseconds,
           order.ticket, order.predicted_seconds, order.concentration, nanoseconds_left,
-          program_name, packed_program, name, loads, packed_share, ended, build);
+          program_name, packed_program, name, loads, packed_share, ended);
 }
 
 void SentOrder::load(Decoder& decoder) {
   Round round;
   decoder(round, source, order.share, order.layout, order.silent, order.waited_nanoseconds,
           order.ticket, order.predicted_seconds, order.concentration, nanoseconds_left,
-          program_name, packed_program, name, loads, packed_share, ended, build);
+          program_name, packed_program, name, loads, packed_share, ended);
   order.round = std::make_shared<const Round>(std::move(round));
 }
 

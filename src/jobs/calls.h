@@ -102,7 +102,6 @@ using ProgramName = std::array<uint8_t, 16>;  // As in programs.h. Zeros if it h
 // An Order between nodes, whose clocks differ.
 struct SentOrder {
   Order order;
-  uint64_t build = 0;  // The sender's; see JobSettings.
   int64_t nanoseconds_left = 0;
   ProgramName program_name{};
   Bytes packed_program;  // Empty if the name should do. The round travels without it.
@@ -161,6 +160,7 @@ struct Answer {
 
 struct RunInCell {
   static constexpr std::string_view kMethod = "jobs.run_in_cell";
+  static constexpr bool kOneBuild = true;
   static constexpr bool kCancellable = true;
   using Reply = Answer;
 
@@ -171,6 +171,7 @@ struct RunInCell {
 
 struct RunOnHolder {
   static constexpr std::string_view kMethod = "jobs.run_on_holder";
+  static constexpr bool kOneBuild = true;
   static constexpr bool kCancellable = true;
   using Reply = Answer;
 
@@ -182,6 +183,7 @@ struct RunOnHolder {
 // Whether the node is at work on that order.
 struct HasOrder {
   static constexpr std::string_view kMethod = "jobs.has_order";
+  static constexpr bool kOneBuild = true;
   using Reply = bool;
 
   uint64_t name = 0;
@@ -192,6 +194,7 @@ struct HasOrder {
 // The holder refuses whatever of that order is still waiting for a worker.
 struct Recall {
   static constexpr std::string_view kMethod = "jobs.recall";
+  static constexpr bool kOneBuild = true;
   using Reply = Empty;
 
   uint64_t ticket = 0;

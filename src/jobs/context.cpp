@@ -59,7 +59,7 @@ Task<Answer> Context::send(NodeId node, Order order) {
   const Address address = view.address_of(node);
   const NodeInfo* info = view.layout().node(node);
   const bool is_near = info != nullptr && info->cell == view.cell();
-  Call request{{.order = std::move(order), .build = settings.build, .program_name = name}};
+  Call request{{.order = std::move(order), .program_name = name}};
   SentOrder& sent = request.sent;
   const Round& round = *sent.order.round;
   sent.source = round.source.narrow(sent.order.share.runs);
@@ -88,13 +88,6 @@ template Task<Answer> Context::send<RunInCell>(NodeId, Order);
 template Task<Answer> Context::send<RunOnHolder>(NodeId, Order);
 
 Task<Answer> Context::receive(SentOrder sent, std::function<Task<Answer>(Order)> run) {
-  const bool is_plain_scan = sent.order.round->page_records > 0 && !sent.source.table;
-  if (sent.build != settings.build && !is_plain_scan) {
-    throw Error(ErrorCode::kUnavailable,
-                "{} runs another build of Chunkwise than the job's node, which may give other "
-                "answers; install the same one everywhere",
-                env.address());
-  }
   load.hear(sent.loads);
   scratch.note_ended(sent.ended);
   const std::shared_ptr<Round> round =

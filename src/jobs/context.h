@@ -36,7 +36,8 @@ struct Context {
       view,
       {[this](NodeId node, Time since) {
          peers.check(node, since);
-         return node != view.self() && peers.is_down(node);
+         // To a job, one of another build is as good as down.
+         return node != view.self() && (peers.is_down(node) || !view.has_this_build(node));
        },
        [this](NodeId node) { peers.heard(node); }},
       {settings.job_memory_bytes, executor.slots(), 3 * settings.silence_limit}};

@@ -134,7 +134,7 @@ class Executor {
   virtual Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) = 0;
 
   // Throws kCorrupt for a damaged replica, kUnreachable if the worker was lost through no fault of
-  // the job, and otherwise an error that ends the job.
+  // the job, kStale if its libraries have changed, and otherwise an error that ends the job.
   virtual Task<PieceResult> run_piece(PieceTask task) = 0;
 
   virtual const std::string& cpu_level() const = 0;
@@ -145,6 +145,9 @@ class Executor {
   virtual std::string pythons() const { return ""; }
   // What this node has of the things that another's `libraries_for` names.
   virtual std::string libraries_like(std::string_view others) const = 0;
+  // All that `libraries_for` may say just now. The callback is made whenever that has changed.
+  virtual std::vector<std::string> libraries_on_offer() const { return {}; }
+  std::function<void()> on_new_libraries = [] {};
 
   // These three take a while, and any thread may call them. All throw kCorrupt for bad bytes.
   virtual MachineCode compile(std::string_view program) const = 0;

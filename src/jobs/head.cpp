@@ -1,5 +1,7 @@
 #include "jobs/head.h"
 
+#include "jobs/crew.h"
+#include "jobs/lending.h"
 #include "jobs/merge.h"
 #include "jobs/small_runs.h"
 
@@ -101,6 +103,7 @@ Assignments assign(const exchange::Placement& table, const std::vector<KeyInterv
 
 HeadRole::HeadRole(Context& context, HolderRole& holder)
     : context_(context), holder_(holder), service_(context.env.rpc()) {
+  holder.borrow_through(std::bind_front(&HeadRole::run, this));
   service_.serve<RunInCell>([this](RunInCell call) {
     return context_.receive(std::move(call.sent), std::bind_front(&HeadRole::serve, this));
   });
@@ -125,7 +128,7 @@ Task<Answer> HeadRole::run(Order order) {
   if (order.round->page_records == 0) {
     route.recall = [this](NodeId node, uint64_t ticket) { return recall(node, ticket); };
     if (!order.round->source.table)
-      route.has_relief = std::bind_front(&HeadRole::has_relief, this, order.round->table);
+      route.has_relief = std::bind_front(&HeadRole::has_relief, this, std::cref(*order.round));
   }
   Answer answer = co_await gather(context_, order, std::move(route));
   if (!order.round->keep_cuts && !order.round->source.table) note_runners(order.round->job, answer);
@@ -158,11 +161,14 @@ Task<> HeadRole::recall(NodeId node, uint64_t ticket) {
       context_.env.rpc().call(info->address, Recall{ticket}, context_.settings.silence_limit));
 }
 
-bool HeadRole::has_relief(TableId table, NodeId node, const std::vector<KeyInterval>& runs) const {
+bool HeadRole::has_relief(const Round& round, NodeId node,
+                          const std::vector<KeyInterval>& runs) const {
   const CellLoad& load = context_.load;
   for (const KeyInterval& run : runs) {
-    for (const Range* range : context_.view.layout().ranges_in(table, run)) {
-      const auto is_ahead = [&](NodeId other) { return load.is_behind(node, load.backlog(other)); };
+    for (const Range* range : context_.view.layout().ranges_in(round.table, run)) {
+      const auto is_ahead = [&](NodeId other) {
+        return load.is_behind(node, load.backlog(other)) && may_serve(context_.view, other, round);
+      };
       if (std::ranges::any_of(range->nodes(), is_ahead)) return true;
     }
   }
@@ -184,6 +190,8 @@ Route HeadRole::route_to_holders(const Order& order) {
           .ask =
               [this](NodeId node, Order part) {
                 if (node == context_.view.self()) return holder_.run(std::move(part));
+                if (is_plain_scan(*part.round) && !context_.view.has_this_build(node))
+                  return ask_for_pages(context_, node, std::move(part));
                 return context_.send<RunOnHolder>(node, std::move(part));
               },
           .hedge_slow_nodes = !order.round->source.table};
@@ -246,6 +254,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   } else {
     cover = plan_cover(catalog_of(round.table)->get(!unwanted.failed.empty()), keys, policy);
   }
+  add_borrowers(cover, round, keys, unwanted, seconds_per_record);
   Assignments assignments = assign(
       cover, runs, keys, [](catalog::Holder holder) { return NodeId{holder}; }, seconds_per_record);
   for (auto& [node, assignment] : assignments) {
@@ -254,13 +263,65 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   return assignments;
 }
 
-catalog::Holders HeadRole::usable(const Round& round, const catalog::Holders& holders,
-                                  const Unwanted& unwanted) const {
+// Keys that were left out because their holders are outside the job's crew go to this cell's nodes.
+void HeadRole::add_borrowers(catalog::Cover& cover, const Round& round, const KeySet& keys,
+                             const Unwanted& unwanted, double seconds_per_record) {
+  const ClusterView& view = context_.view;
+  if (is_plain_scan(round) || !view.self()) return;
+  std::vector<KeyInterval> uncovered;
+  for (const catalog::CoverPiece& piece : cover) {
+    if (!piece.holder) uncovered.push_back(piece.keys);
+  }
+  const KeySet left = keys.intersect(KeySet(std::move(uncovered)));
+  if (left.empty()) return;
+  catalog::Holders borrowers;
+  for (const NodeId node : view.layout().cells().at(view.cell())) {
+    if (!context_.peers.is_down(node) && !unwanted.failed.contains(node))
+      borrowers.push_back(node.value);
+  }
+  borrowers = best_of(round, std::move(borrowers), unwanted);
+  std::map<catalog::Holder, double> given;
+  const auto backlog = [&](catalog::Holder node) {
+    return context_.load.backlog(NodeId{node}) + given[node] * seconds_per_record;
+  };
+  std::erase_if(cover, [](const catalog::CoverPiece& piece) { return !piece.holder; });
+  const KeyInterval hull = left.intervals().front().hull(left.intervals().back());
+  for (const Range* range : view.layout().ranges_in(round.table, hull)) {
+    const KeySet wanted = left.intersect(range->keys);
+    const catalog::Holders up = answering(holders_of(*range), unwanted);
+    if (wanted.empty() || up.empty() || !has_holder_outside_crew(view, *range, round)) continue;
+    catalog::Holders able = best_of(round, up, unwanted);
+    if (able.empty()) able = borrowers;
+    if (able.empty()) continue;
+    const catalog::Holder node = std::ranges::min(able, {}, backlog);
+    for (const KeyInterval& part : wanted.intervals()) {
+      const double cost = 1 + predict_cost(catalog_of(round.table)->last_built(), KeySet(part));
+      given[node] += cost;
+      cover.push_back({.keys = part, .cost = cost, .holder = node});
+    }
+  }
+  std::ranges::sort(cover, {}, [](const auto& piece) -> const Key& { return piece.keys.begin; });
+}
+
+catalog::Holders HeadRole::answering(const catalog::Holders& holders,
+                                     const Unwanted& unwanted) const {
   const Peers& peers = context_.peers;
   catalog::Holders up = holders;
   std::erase_if(up, [&](auto node) { return peers.is_down(NodeId{node}); });
   if (up.size() < majority_of(holders.size())) return {};
   std::erase_if(up, [&](auto node) { return unwanted.failed.contains(NodeId{node}); });
+  return up;
+}
+
+catalog::Holders HeadRole::usable(const Round& round, const catalog::Holders& holders,
+                                  const Unwanted& unwanted) const {
+  return best_of(round, answering(holders, unwanted), unwanted);
+}
+
+catalog::Holders HeadRole::best_of(const Round& round, catalog::Holders up,
+                                   const Unwanted& unwanted) const {
+  const Peers& peers = context_.peers;
+  std::erase_if(up, [&](auto node) { return !may_serve(context_.view, NodeId{node}, round); });
   const auto is_avoided = [&](auto node) {
     return round.source.inventory.avoided.contains(NodeId{node});
   };

@@ -42,13 +42,17 @@ class HeadRole {
  private:
   Task<Answer> serve(Order order);
   Task<> recall(NodeId node, uint64_t ticket);
-  bool has_relief(TableId table, NodeId node, const std::vector<KeyInterval>& runs) const;
+  bool has_relief(const Round& round, NodeId node, const std::vector<KeyInterval>& runs) const;
   void note_runners(JobId job, const Answer& answer);
   NodeId last_to_run(JobId job, const Key& key) const;
   Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,
                    const Unwanted& unwanted);
+  void add_borrowers(catalog::Cover& cover, const Round& round, const KeySet& keys,
+                     const Unwanted& unwanted, double seconds_per_record);
+  catalog::Holders answering(const catalog::Holders& holders, const Unwanted& unwanted) const;
   catalog::Holders usable(const Round& round, const catalog::Holders& holders,
                           const Unwanted& unwanted) const;
+  catalog::Holders best_of(const Round& round, catalog::Holders up, const Unwanted& unwanted) const;
   std::shared_ptr<CellCatalog> catalog_of(TableId table);
 
   Context& context_;

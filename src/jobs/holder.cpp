@@ -12,6 +12,7 @@
 #include "jobs/arguments.h"
 #include "jobs/checkpoint/young_jobs.h"
 #include "jobs/few_records.h"
+#include "jobs/lending.h"
 #include "jobs/merge.h"
 #include "jobs/outline.h"
 #include "jobs/pages.h"
@@ -158,6 +159,9 @@ HolderRole::HolderRole(Context& context)
   service_.serve<RunOnHolder>([this](RunOnHolder call) {
     return context_.receive(std::move(call.sent), std::bind_front(&HolderRole::run, this));
   });
+  service_.serve<LendPages>([this](LendPages call) {
+    return lend_pages(context_, std::move(call), std::bind_front(&HolderRole::run, this));
+  });
   service_.serve<Recall>([this](Recall call) {
     recall(call.ticket);
     return Empty{};
@@ -184,13 +188,15 @@ Task<Answer> HolderRole::run(Order order) {
   Answer answer;
   context_.scratch.follow(order.round->source.inventory);
   std::vector<LocalPart> parts;
+  ReplicaReads reads;
   if (order.round->source.table) {
     co_await context_.scratch.prepare(order.round->source);
     for (LocalPart& part : open_scratch(context_, order)) {
       add_cut_at_seeds(parts, std::move(part), order.share);
     }
   } else {
-    ReplicaReads reads = co_await open_replicas(context_, order);
+    reads = co_await open_replicas(context_, borrower_, order);
+    answer.is_instalment = !reads.put_off.empty() && order.round->page_records == 0;
     for (LocalPart& part : reads.parts) {
       add_cut_at_seeds(parts, std::move(part), order.share);
     }
@@ -200,6 +206,10 @@ Task<Answer> HolderRole::run(Order order) {
   }
   if (order.round->page_records > 0) {
     co_await minding_the_disk(context_, *order.round, read_pages(order, std::move(parts), answer));
+    for (const KeyInterval& keys : reads.put_off) {
+      answer.tiles.push_back(
+          {.partial = {.interval = keys, .body = encode(Page{.resume = keys.begin})}});
+    }
   } else if (!parts.empty()) {
     co_await minding_the_disk(
         context_, *order.round,
@@ -329,10 +339,11 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
 Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round) {
   if (const std::string own = context_.executor.libraries_like(round.libraries);
       own != round.libraries) {
-    throw Error(ErrorCode::kUnavailable,
-                "{} has {}, which may give other answers than the driver's {}; install the same "
-                "versions everywhere, or set portable_math if processors differ",
-                context_.env.address(), own, round.libraries);
+    const Error error(ErrorCode::kUnavailable,
+                      "{} now has {}, which may give other answers than the driver's {}",
+                      context_.env.address(), own, round.libraries);
+    // No other node has those rows, so they must move.
+    throw round.source.table ? exchange::lost_on(context_.view.self(), error.what()) : error;
   }
   RoundCode code{++rounds_,    round.user,          round.code,      round.machine_code.object,
                  round.bounds, round.source.places, round.libraries, round.source.inventory.space};

@@ -2,6 +2,7 @@
 // keys that it cannot serve whole at the snapshot. For the node's thread only.
 #pragma once
 
+#include "jobs/borrower.h"
 #include "jobs/context.h"
 #include "jobs/kept_results.h"
 #include "jobs/page_memory.h"
@@ -17,6 +18,7 @@ class HolderRole {
 
   Task<Answer> run(Order order);
   void recall(uint64_t ticket);
+  void borrow_through(std::function<Task<Answer>(Order)> scan) { borrower_.scan = std::move(scan); }
   bool is_flooded_for(const std::string& user) const { return queue_.is_flooded_for(user); }
 
  private:
@@ -48,6 +50,7 @@ class HolderRole {
   KeptResults kept_;
   std::shared_ptr<void> listening_;
   PageMemory page_memory_{context_.env};
+  Borrower borrower_{context_};
   uint64_t rounds_ = 0;
   std::multimap<uint64_t, bool> recalled_;  // By the ticket of each order that is here.
   Service service_;

@@ -8,6 +8,7 @@
 #include "base/serial_parts.h"
 #include "cluster/state/state.h"
 #include "jobs/checkpoint/drivers.h"
+#include "jobs/crew.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
 #include "jobs/row_staging.h"
@@ -189,7 +190,22 @@ void require_table_at(const TableInfo& table, Epoch snapshot) {
 struct JobService::Parts {
   Parts(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
       : context{env, store, executor, settings},
-        admission(env, settings.running_jobs, settings.waiting_jobs) {}
+        admission(env, settings.running_jobs, settings.waiting_jobs) {
+    env.rpc().set_build(settings.build);
+    executor.on_new_libraries = [this] {
+      ++library_changes;
+      describe_software();
+    };
+    describe_software();
+  }
+
+  void describe_software() {
+    Software software{.build = context.settings.build, .settings = context.settings.given};
+    for (const std::string& libraries : context.executor.libraries_on_offer()) {
+      software.crews.push_back(jobs::crew_of(software.build, libraries));
+    }
+    context.view.set_software(std::move(software));
+  }
 
   Task<JobOutcome> drive(JobService& service, const ReadPoint& point, std::string user,
                          JobRequest& request, jobs::Reader& reader, jobs::ResultTaker& result,
@@ -209,6 +225,7 @@ struct JobService::Parts {
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
     for (int kills = 0, crowdings = 0; true;) {
       const bool avoids_own_node = reader.space().avoided().contains(context.view.self());
+      const uint64_t changes = library_changes;
       Result<JobOutcome> outcome =
           co_await attempt(drive_once(point, request, reader, drivers, entry));
       const std::optional<JobFailure> failure =
@@ -245,7 +262,8 @@ struct JobService::Parts {
       } else if (!outcome.ok() && failure->code == ErrorCode::kUnreachable) {
         CW_PROBE("jobs.driver_killed");
         spdlog::info("job {} has no driver: {}", point.progress->job, failure->message);
-        if (++kills == kMostKills) throw killed_error(context.env.address());
+        if (library_changes == changes && ++kills == kMostKills)
+          throw killed_error(context.env.address());
         co_await recovery.roll_back();
       } else {
         if (!failure) {
@@ -353,6 +371,7 @@ struct JobService::Parts {
   jobs::HolderRole holder{context};
   jobs::HeadRole head{context, holder};
   jobs::RowStager stager{context};
+  uint64_t library_changes = 0;  // Each ends the drivers, through no fault of their jobs.
   TaskGroup janitor;
 };
 
@@ -460,6 +479,16 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   report.compile_seconds = reader.compile_seconds();
   report.total_seconds = to_seconds(parts_->context.env.now() - point.started);
   co_return report;
+}
+
+bool JobService::is_better_elsewhere(const ReadPoint& point, const JobRequest& request,
+                                     const JobNeeds& needs) const {
+  const jobs::Context& context = parts_->context;
+  if (!context.view.has_other_crews()) return false;
+  Result<std::string> libraries =
+      capture([&] { return context.executor.libraries_for(request, needs); });
+  return libraries.ok() && jobs::is_outnumbered(context.view, point.table.id,
+                                                jobs::crew_of(context.settings.build, *libraries));
 }
 
 Task<JobOutcome> JobService::settle(ReadPoint point, std::string user, const JobRequest& request,

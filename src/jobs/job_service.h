@@ -98,6 +98,10 @@ class JobService {
   // kUnavailable if it was waiting for a range.
   Task<JobReport> run(ReadPoint point, std::string user, JobRequest request);
 
+  // Whether a node with another build or other libraries would run the job much faster just now.
+  bool is_better_elsewhere(const ReadPoint& point, const JobRequest& request,
+                           const JobNeeds& needs) const;
+
   // For a job that cannot be run here: `failure`, unless another run has made its save. None can
   // afterwards, unless the outcome is kOutcomeUnknown.
   Task<JobOutcome> settle(ReadPoint point, std::string user, const JobRequest& request,

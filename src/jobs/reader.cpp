@@ -8,6 +8,7 @@
 #include "ingest/offload.h"
 #include "jobs/arguments.h"
 #include "jobs/checkpoint/run_watch.h"
+#include "jobs/crew.h"
 #include "jobs/pages.h"
 #include "jobs/sample.h"
 #include "jobs/scheduling/brief_rounds.h"
@@ -103,6 +104,11 @@ Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, 
       user_(std::move(user)),
       lot_(place_in_cell(context.view)) {
   begin_attempt();
+}
+
+void Reader::set_libraries(std::string libraries) {
+  libraries_ = std::move(libraries);
+  space_->set_crew(crew_ = crew_of(context_.settings.build, libraries_));
 }
 
 bool Reader::be_thriftier(std::string shortage) {
@@ -509,12 +515,19 @@ NodeId Reader::choose_head(CellId cell, const std::set<NodeId>& avoid) const {
   };
   if (std::ranges::count(nodes, view.self()) > 0 && is_fit(view.self())) return view.self();
   NodeId last_resort;
+  bool has_outsiders = false;
   for (size_t i = 0; i <= nodes.size(); ++i) {
     const NodeId node = nodes[seat_to_try(lot_, i, nodes.size())];
     if (avoid.contains(node) || context_.peers.is_down(node)) continue;
+    if (!is_in_crew(view, node, crew_)) {
+      has_outsiders = true;
+      continue;
+    }
     if (is_fit(node)) return node;
     last_resort = node;
   }
+  // Then this node's cell borrows that one's records.
+  if (!last_resort && has_outsiders && cell != view.cell()) return choose_head(view.cell(), avoid);
   return last_resort;
 }
 

@@ -80,7 +80,7 @@ class Reader final : public JobLink {
   const std::string& shortage() const { return shortage_; }
 
   // What the driver that is about to start has, and its pieces must have too.
-  void set_libraries(std::string libraries) { libraries_ = std::move(libraries); }
+  void set_libraries(std::string libraries);
 
   // Counts the job's driver among those that want this node's cores, until the next attempt.
   void claim_cores() {
@@ -101,6 +101,7 @@ class Reader final : public JobLink {
     claim_.reset();
     copied_runs_.clear();
     space_.emplace(context_.scratch, std::move(avoided));
+    space_->set_crew(crew_);
   }
   void set_guardian(Guardian* guardian) { guardian_ = guardian; }
   uint64_t runs_written() const { return runs_written_; }  // That its rounds' results name.
@@ -147,6 +148,7 @@ class Reader final : public JobLink {
   std::string user_;
   Duration driver_time_{};
   std::string libraries_;
+  Crew crew_ = 0;
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
   uint64_t runs_written_ = 0;

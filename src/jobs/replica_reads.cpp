@@ -1,6 +1,7 @@
 #include "jobs/replica_reads.h"
 
 #include "catalog/intervals.h"
+#include "jobs/crew.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -12,23 +13,27 @@ struct Wanted {
   KeyInterval keys;
   bool is_whole = false;
   bool begins_run = false;
+  bool is_borrowed = false;
   std::vector<Key> inner_ends;
+  std::optional<Result<View>> borrowed;
 };
 
 // The share's keys in `run`, cut wherever they leave out the end of a range.
-void add_stretches(std::vector<Wanted>& wanted, const Layout& layout, const Order& order,
+void add_stretches(std::vector<Wanted>& wanted, const ClusterView& view, const Order& order,
                    const KeyInterval& run, size_t most_ranges) {
   bool first = true;
-  for (const Range* range : layout.ranges_in(order.round->table, run)) {
+  for (const Range* range : view.layout().ranges_in(order.round->table, run)) {
     KeyInterval keys = catalog::trim(range->keys.intersect(run), order.share.keys);
     if (keys.empty()) continue;
-    if (!first && wanted.back().inner_ends.size() + 1 < most_ranges &&
-        wanted.back().keys.end == keys.begin) {
+    const bool is_borrowed = range->holder(view.self()) == nullptr &&
+                             has_holder_outside_crew(view, *range, *order.round);
+    if (!first && !is_borrowed && !wanted.back().is_borrowed &&
+        wanted.back().inner_ends.size() + 1 < most_ranges && wanted.back().keys.end == keys.begin) {
       wanted.back().keys.end = std::move(keys.end);
       wanted.back().inner_ends.push_back(std::move(keys.begin));
     } else {
       const bool is_whole = keys == range->keys;
-      wanted.push_back({std::move(keys), is_whole, std::exchange(first, false)});
+      wanted.push_back({std::move(keys), is_whole, std::exchange(first, false), is_borrowed});
     }
   }
 }
@@ -42,15 +47,41 @@ ReadPurpose purpose_of(const Round& round) {
           /*only_scans=*/!round.changed_after, round.sample};
 }
 
+// One after another, until the loan is full. All that comes later is put off, so no run has a hole.
+Task<> borrow_all(Borrower& borrower, const Order& order, Schema schema, std::vector<Wanted>& all,
+                  ReplicaReads& reads) {
+  if (!order.round->source.sides.empty()) schema.columns.resize(order.round->source.own_columns);
+  auto next = all.begin();
+  while (next != all.end() && reads.put_off.empty()) {
+    if (next->is_borrowed && borrower.is_full(order, reads.loan)) break;
+    Wanted& wanted = *next++;
+    if (!wanted.is_borrowed) continue;
+    Result<View>& view = wanted.borrowed.emplace(
+        co_await attempt(borrower.borrow(order, schema, wanted.keys, reads.loan)));
+    if (!view.ok() || view->keys == wanted.keys) continue;
+    reads.put_off.push_back({*view->keys.end, wanted.keys.end});
+    wanted.keys = view->keys;
+    wanted.is_whole = false;
+  }
+  std::transform(next, all.end(), std::back_inserter(reads.put_off), std::mem_fn(&Wanted::keys));
+  all.erase(next, all.end());
+}
+
+Task<LocalRead> as_read(Result<View> borrowed) {
+  co_return LocalRead{borrowed.take()};
+}
+
 // All at once, as each may have to wait.
 Task<> open_all(Context& context, const Order& order, std::vector<Wanted> all, Time deadline,
                 ReplicaReads& reads) {
   const Round& round = *order.round;
   std::vector<Task<Result<LocalRead>>> opening;
   opening.reserve(all.size());
-  for (const Wanted& wanted : all) {
-    opening.push_back(attempt(
-        context.store.read(round.table, wanted.keys, round.snapshot, deadline, purpose_of(round))));
+  for (Wanted& wanted : all) {
+    opening.push_back(attempt(wanted.borrowed
+                                  ? as_read(std::move(*wanted.borrowed))
+                                  : context.store.read(round.table, wanted.keys, round.snapshot,
+                                                       deadline, purpose_of(round))));
   }
   std::vector<Result<LocalRead>> opened = co_await when_all(std::move(opening));
   for (size_t i = 0; i < all.size(); ++i) {
@@ -70,7 +101,7 @@ Task<> open_all(Context& context, const Order& order, std::vector<Wanted> all, T
     } else if (!wanted.inner_ends.empty() && context.view.layout().table(round.table) != nullptr) {
       // Only the ranges that fail are refused.
       std::vector<Wanted> each;
-      add_stretches(each, context.view.layout(), order, wanted.keys, 1);
+      add_stretches(each, context.view, order, wanted.keys, 1);
       each.front().begins_run = wanted.begins_run;
       co_await open_all(context, order, std::move(each), deadline, reads);
     } else {
@@ -81,9 +112,9 @@ Task<> open_all(Context& context, const Order& order, std::vector<Wanted> all, T
 
 }  // namespace
 
-Task<ReplicaReads> open_replicas(Context& context, const Order& order) {
+Task<ReplicaReads> open_replicas(Context& context, Borrower& borrower, const Order& order) {
   const Round& round = *order.round;
-  const Time deadline = context.env.now() + context.lag_limit();
+  Time deadline = context.env.now() + context.lag_limit();
   co_await context.catch_up(order.layout);
   const TableInfo* table = context.view.layout().table(round.table);
   const auto is_new = [&](ColumnIndex column) {
@@ -96,9 +127,13 @@ Task<ReplicaReads> open_replicas(Context& context, const Order& order) {
   const bool joins = round.page_records == 0 && context.settings.cut_ranges;
   std::vector<Wanted> wanted;
   for (const KeyInterval& run : order.share.runs) {
-    add_stretches(wanted, context.view.layout(), order, run, joins ? kMostRangesInView : 1);
+    add_stretches(wanted, context.view, order, run, joins ? kMostRangesInView : 1);
   }
   ReplicaReads reads;
+  if (std::ranges::any_of(wanted, &Wanted::is_borrowed)) {
+    co_await borrow_all(borrower, order, table->schema, wanted, reads);
+    deadline = context.env.now() + context.lag_limit();
+  }
   co_await open_all(context, order, std::move(wanted), deadline, reads);
   co_return reads;
 }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "io/clock.h"
 
@@ -22,7 +24,8 @@ struct JobSettings {
   uint64_t job_memory_bytes = uint64_t{4} << 30;  // A real node works out its own.
   // Found by the node itself. Programs, machine code and partial results have no version, so only
   // nodes of one build work on a job.
-  uint64_t build = 0;
+  std::string build;
+  std::vector<std::string> given;  // As Software::settings.
 
   void declare(Settings& settings);
 };

@@ -175,7 +175,7 @@ void run_node(const NodeOptions& options) {
   if (cluster.machine.empty()) cluster.machine = machine_id(options.address);
   cluster.run_together = options.run_together;
   settings.store.log.machine = cluster.machine;
-  settings.jobs.build = checksum(worker::kBuildStamp);
+  settings.jobs.build = worker::kBuildStamp;
   set_up_logging(settings.log_format, settings.log_level, options.address);
   const Credentials credentials(options.credentials);
   RealEnv env(options.address, open_socket(options, credentials), options.folder, credentials,

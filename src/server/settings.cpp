@@ -33,6 +33,20 @@ void fit_to_memory(ServerSettings& values) {
   cap(values.store.cluster.most_undelivered_bytes, node / 16);
 }
 
+// Apart from those that only say where the node is.
+std::vector<std::string> unusual_in(const Settings& settings) {
+  ServerSettings defaults;
+  Settings usual;
+  defaults.declare(usual);
+  std::set<std::string> unusual;
+  for (const auto& [name, entry] : settings.entries()) {
+    if (name == "failure_domain" || name == "machine") continue;
+    if (entry.show() != usual.entries().lower_bound(name)->second.show())
+      unusual.insert(fmt::format("{}={}", name, entry.show()));
+  }
+  return {unusual.begin(), unusual.end()};
+}
+
 }  // namespace
 
 // The rest is for the kernel, its cache of segments, and other programs.
@@ -47,6 +61,7 @@ ServerSettings ServerSettings::from(const std::vector<std::string>& assignments)
   for (const std::string& assignment : assignments) {
     settings.apply(assignment);
   }
+  values.jobs.given = unusual_in(settings);
   check_logging(values.log_format, values.log_level);
   fit_to_memory(values);
   values.store.ingest.message_cost /= std::min(usable_cores(), kCoresThatSpareThread);

@@ -6,7 +6,8 @@ list(REMOVE_ITEM sources ${with_python} ${CMAKE_CURRENT_SOURCE_DIR}/runner_main.
 file(GLOB_RECURSE stamped CONFIGURE_DEPENDS ../*.cpp ../*.h ../*.py)
 add_custom_command(OUTPUT build_stamp.cpp DEPENDS ${stamped}
                    COMMAND ${CMAKE_COMMAND} -DSOURCES=${PROJECT_SOURCE_DIR}/src
-                   -DOUTPUT=build_stamp.cpp -P ${PROJECT_SOURCE_DIR}/cmake/build_stamp.cmake)
+                   -DVERSION=${PROJECT_VERSION} -DOUTPUT=build_stamp.cpp
+                   -P ${PROJECT_SOURCE_DIR}/cmake/build_stamp.cmake)
 
 add_library(cw_worker STATIC ${sources} build_stamp.cpp)
 target_link_libraries(cw_worker PUBLIC cw_jobs cw_codegen absl::strings absl::time seccomp)

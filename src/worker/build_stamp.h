@@ -3,7 +3,7 @@
 
 namespace chunkwise::worker {
 
-extern const char* const kBuildStamp;
+extern const char* const kBuildStamp;  // Such as "0.6.0+8f1d0c2ab47e9351".
 
 // Given only this, a runner prints its stamp.
 inline constexpr const char* kStampArgument = "--build-stamp";

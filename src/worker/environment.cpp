@@ -13,7 +13,10 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <map>
+#include <mutex>
 
+#include "io/posix.h"
 #include "worker/build_stamp.h"
 #include "worker/messages.h"
 #include "worker/pipe.h"
@@ -22,6 +25,9 @@ namespace chunkwise::worker {
 namespace {
 
 namespace fs = std::filesystem;
+
+std::mutex runners_mutex;
+std::map<std::string, Descriptor> runners;  // By their paths.
 
 constexpr int kProbeMilliseconds = 20'000;
 constexpr const char* kProbe = R"(
@@ -144,9 +150,18 @@ Environment probe_environment(const std::string& prefix) {
   throw Error(ErrorCode::kInvalidInput, "it has no {}", library);
 }
 
-bool has_stale_runner(const Environment& environment) {
-  return !environment.runner.empty() && output_of({environment.runner.c_str(), kStampArgument},
-                                                  library_path(environment)) != kBuildStamp;
+bool keep_runner(const Environment& environment) {
+  const std::string& path = environment.runner;
+  if (const std::lock_guard lock(runners_mutex); path.empty() || runners.contains(path))
+    return true;
+  Descriptor file = posix::open(path, O_PATH);
+  if (output_of({path.c_str(), kStampArgument}, library_path(environment)) != kBuildStamp ||
+      !posix::is_at(file, path)) {
+    return false;
+  }
+  const std::lock_guard lock(runners_mutex);
+  runners.try_emplace(path, std::move(file));
+  return true;
 }
 
 std::vector<std::string> kernel_choices() {
@@ -163,7 +178,9 @@ Launch launch_of(const Interpreter& interpreter) {
   const Environment& environment = *interpreter.environment;
   Environment::Folders readable = environment.zone_folders;
   if (!environment.runner.empty()) {
-    launch.program = environment.runner;
+    const std::lock_guard lock(runners_mutex);
+    launch.runner = runners.at(environment.runner).get();
+    launch.program = fmt::format("/proc/self/fd/{}", kRunnerDescriptor);
     launch.variables.push_back(library_path(environment));
     readable.push_back(environment.standard_library);
     readable.push_back(environment.shared_libraries);

@@ -32,8 +32,9 @@ struct Environment {
 // kInvalidInput, saying why no job can run there.
 Environment probe_environment(const std::string& prefix);
 
-// Whether that was built from other sources than this program.
-bool has_stale_runner(const Environment& environment);
+// False if that was built from other sources than this program. Otherwise the file is kept open for
+// good, so that installing another release beside a running node does not change what it starts.
+bool keep_runner(const Environment& environment);
 
 // The node's variables that tell packages which code to run on its processor, as "NAME=value".
 std::vector<std::string> kernel_choices();
@@ -51,6 +52,7 @@ struct Launch {
   std::string program;
   std::vector<std::string> arguments;
   std::vector<std::string> variables;
+  int runner = -1;  // If open, it is to be the new process's kRunnerDescriptor.
 };
 
 Launch launch_of(const Interpreter& interpreter);

@@ -68,7 +68,7 @@ class Environments::Watch {
     files_.reset();
     Result<Environment> probed =
         capture([&] { return apart_from(data_, probe_environment(prefix_)); });
-    if (!probed.ok() || has_stale_runner(*probed)) {
+    if (!probed.ok() || !keep_runner(*probed)) {
       const std::string trouble =
           fmt::format("{} cannot be used, as {}", prefix_,
                       probed.ok() ? fmt::format("the runner {} is from another build; run `./dev "
@@ -111,6 +111,14 @@ std::string Environments::versions() const {
     if (!version.empty()) versions.push_back(version);
   }
   return fmt::to_string(fmt::join(versions, ","));
+}
+
+std::vector<Interpreter> Environments::interpreters() const {
+  std::vector<Interpreter> all(1);
+  for (const Offer& offer : offers_) {
+    if (offer.environment) all.insert(all.end(), {{offer.environment}, {offer.environment, true}});
+  }
+  return all;
 }
 
 Interpreter Environments::offering(const std::set<std::string>& modules) const {

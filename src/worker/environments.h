@@ -18,6 +18,8 @@ class Environments {
   // Their versions of Python, between commas.
   std::string versions() const;
 
+  // All that `match` may give.
+  std::vector<Interpreter> interpreters() const;
   // Throws kRefused, with what each environment lacks.
   Interpreter match(const JobRequest& request, const JobNeeds& needs) const;
 

@@ -16,6 +16,7 @@ namespace chunkwise::worker {
 // its packages. Each list has colons between its folders.
 inline constexpr std::string_view kZygoteArgument = "--zygote";
 inline constexpr int kPipeDescriptor = 3;
+inline constexpr int kRunnerDescriptor = 4;  // Its own program, which it closes.
 inline constexpr int kExitArrowThread = 94;
 inline constexpr int kExitNoCheckpoint = 95;       // It could not take one, or go back to it.
 inline constexpr int kExitNoMemoryExplained = 96;  // Its standard error has the message.

@@ -35,12 +35,15 @@ pid_t spawn_zygote(const Descriptor& pipe, const Interpreter& interpreter, bool 
   posix_spawn_file_actions_init(&actions);
   const absl::Cleanup release = [&] { posix_spawn_file_actions_destroy(&actions); };
   posix_spawn_file_actions_adddup2(&actions, pipe.get(), kPipeDescriptor);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kPipeDescriptor + 1);
+  Launch launch = launch_of(interpreter);
+  const bool has_runner = launch.runner >= 0;
+  if (has_runner) posix_spawn_file_actions_adddup2(&actions, launch.runner, kRunnerDescriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions,
+                                           (has_runner ? kRunnerDescriptor : kPipeDescriptor) + 1);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   posix_spawn_file_actions_addchdir_np(&actions, "/");
 
-  Launch launch = launch_of(interpreter);
   launch.variables.insert(
       launch.variables.end(),
       {"PYTHONHASHSEED=0", "TZ=UTC0", "LD_BIND_NOW=1",
@@ -129,12 +132,6 @@ Task<> Nursery::Child::reset() {
 uint64_t Nursery::Child::private_bytes() const {
   if (!born_) return 0;
   return resident_bytes_ - std::min(resident_bytes_, saved_bytes_.value_or(born_->inherited_bytes));
-}
-
-void Nursery::kill_all() {
-  for (const auto& [id, child] : children_) {
-    child->kill();
-  }
 }
 
 void Nursery::measure_all() {

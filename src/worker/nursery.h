@@ -106,7 +106,6 @@ class Nursery {
   bool shares_children() const;
   void set_background_user(std::string user);
 
-  void kill_all();
   // Ends the zygotes that are not `current`, with their children, and those with packages that have
   // had no child for a while, or have none while memory is short.
   void retire_zygotes(const std::function<bool(const Interpreter&)>& is_current);

@@ -177,6 +177,16 @@ class ProcessExecutor final : public Executor {
            Environments::describe(environments_.described_in(others));
   }
 
+  std::vector<std::string> libraries_on_offer() const override {
+    std::vector<std::string> all;
+    for (const Interpreter& interpreter : environments_.interpreters()) {
+      for (const bool with_zones : {false, true}) {
+        all.push_back(describe_libraries(with_zones) + Environments::describe(interpreter));
+      }
+    }
+    return all;
+  }
+
   std::string pythons() const override { return environments_.versions(); }
 
   Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
@@ -189,11 +199,14 @@ class ProcessExecutor final : public Executor {
 
   Task<PieceResult> run_piece(PieceTask task) override {
     const std::string& libraries = task.round->libraries;
-    Interpreter interpreter = environments_.described_in(libraries);
-    if (!interpreter.environment && libraries.find(Environments::kIntroduction) != libraries.npos) {
-      throw Error(ErrorCode::kUnreachable, "the job's environment changed on {}", env_.address());
+    const uint64_t changes = changes_;
+    // They may have changed while the piece waited for its turn.
+    if (libraries_like(libraries) == libraries) {
+      Interpreter interpreter = environments_.described_in(libraries);
+      auto result = co_await attempt(workers_.run(std::move(task), std::move(interpreter)));
+      if (result.ok() || changes == changes_) co_return result.take();
     }
-    co_return co_await workers_.run(std::move(task), std::move(interpreter));
+    throw Error(ErrorCode::kStale, "the library's files changed on {}", env_.address());
   }
 
   MachineCode compile(std::string_view program) const override {
@@ -315,14 +328,10 @@ class ProcessExecutor final : public Executor {
       ended->failure->message += cause;
   }
 
-  // The zygote keeps the modules that it read at the start.
   std::string describe_libraries(bool with_zones) const {
     std::string text = fmt::format("CPython {} with glibc {} ({}) and standard library {:016x}",
                                    CHUNKWISE_PYTHON_VERSION, gnu_get_libc_version(),
-                                   libm_variant(settings_), first_edition_.modules);
-    if (edition_.modules != first_edition_.modules) {
-      text += fmt::format(" (changed to {:016x} since the node started)", edition_.modules);
-    }
+                                   libm_variant(settings_), edition_.modules);
     return with_zones ? fmt::format("{}{}{:016x}", text, kWithZones, edition_.zones) : text;
   }
 
@@ -330,15 +339,22 @@ class ProcessExecutor final : public Executor {
   Task<> follow_library_files() {
     while (true) {
       co_await env_.sleep(kLibraryCheckInterval);
-      if (co_await environments_.refresh(env_)) files_changed_.wake_all();
+      if (co_await environments_.refresh(env_)) announce_change();
       nursery_.retire_zygotes(std::bind_front(&Environments::is_current, &environments_));
       auto edition = co_await attempt(env_.offload([files = files_] { return files->look(); }));
       if (!edition.ok() || std::exchange(edition_, *edition) == *edition) continue;
       CW_PROBE("worker.library_files_changed");
-      nursery_.kill_all();
+      // The zygotes go too, so that this node is like one that has started on the new files.
+      nursery_.retire_zygotes([](const Interpreter&) { return false; });
       drivers_.drop_spares();
-      files_changed_.wake_all();
+      announce_change();
     }
+  }
+
+  void announce_change() {
+    ++changes_;
+    on_new_libraries();
+    files_changed_.wake_all();
   }
 
   Env& env_;
@@ -346,8 +362,8 @@ class ProcessExecutor final : public Executor {
   size_t slots_;
   std::string cpu_level_ = host_cpu_level();
   std::shared_ptr<LibraryFiles> files_ = std::make_shared<LibraryFiles>();
-  LibraryFiles::Edition first_edition_ = files_->look();
-  LibraryFiles::Edition edition_ = first_edition_;
+  LibraryFiles::Edition edition_ = files_->look();
+  uint64_t changes_ = 0;  // Of that, or of an environment.
   Environments environments_{settings_.python_environments, settings_.folder};
   WaitList files_changed_;
   Nursery nursery_;

@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
     std::fputs(chunkwise::worker::kBuildStamp, stdout);
     return 0;
   }
+  close(chunkwise::worker::kRunnerDescriptor);
   chunkwise::run_zygote_if_asked(argc, argv);
   std::fputs("this program is started by a node; see the setting python_environments\n", stderr);
   return 2;

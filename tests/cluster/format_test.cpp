@@ -87,6 +87,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
            PublishDraft{DraftId{4}, kTable},
            StageUsers{DraftId{4}, {{"ann", {"ann"}}}, {{kTable, "ann"}}},
            DiscardDraft{DraftId{4}},
+           FinishUpgrade{7},
            EndAttempt{attempt},
            NoteTime{kTable, Epoch{5}, 6},
            FinishLoad{{LoadId{8}, 1}, kTable, {Epoch{5}, Epoch{6}}, {{NodeId{1}, Incarnation{11}}}},

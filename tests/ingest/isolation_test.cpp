@@ -1,6 +1,7 @@
 // Whatever is acknowledged can be delivered, and trouble with one batch or range stops no other.
 #include <gmock/gmock.h>
 
+#include "base/versioned.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/relay.h"
 #include "ingest/test_cluster.h"
@@ -221,7 +222,7 @@ TEST_F(BriefFeed, ARelayStillSaysWhichRangesAMissingChunkHas) {
   const Pull pull{id_of(0), TableKeys({{table, {KeyInterval()}}}), epoch.previous()};
   const Pull::Reply reply =
       on(0, [&](StoreNode&, Time) { return machine(0).env().rpc().call(address(4), pull, 5s); });
-  const auto delivery = decode<Delivery>(unsqueeze(reply.value()));
+  const auto delivery = decode_versioned<Delivery>(unsqueeze(reply.value()));
   EXPECT_EQ(std::get<CommittedChunk>(delivery.writes.at(0).content).info.touched.listed(), 2U);
 }
 

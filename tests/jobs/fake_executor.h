@@ -42,6 +42,7 @@ class FakeExecutor final : public Executor {
     return library_names;
   }
   std::string libraries_like(std::string_view) const override { return library_names; }
+  std::vector<std::string> libraries_on_offer() const override { return {library_names}; }
 
   Task<JobOutcome> drive(std::string /*user*/, const JobRequest& request, JobLink& link) override {
     if (request.function == kRaises)

@@ -48,7 +48,7 @@ class JobCluster {
     settings.cluster.cell_size = options.cell_size;
     for (size_t i = 0; i < size; ++i) {
       JobSettings jobs = options.jobs;
-      jobs.build = i < 64 ? options.other_build >> i & 1 : 0;
+      jobs.build = i < 64 && (options.other_build >> i & 1) != 0 ? "other" : "usual";
       simulator.add_node(fmt::format("n{}", i),
                          [=](Env& env) { return std::make_shared<JobNode>(env, settings, jobs); });
       simulator.run_on(machine(i), node(i).store.ready());

@@ -103,14 +103,6 @@ TEST(Rounds, ANodeOfAnotherBuildNeitherRunsNorKeepsTheCode) {
   EXPECT_EQ(cluster.node(1).executor.compilations, 1);
 }
 
-TEST(Rounds, AJobThatNeedsAnotherBuildSaysSo) {
-  JobCluster cluster({.other_build = 1 << 1});
-  const auto job = cluster.wait(cluster.start(1, {JobCluster::round()}, {.timeout = 5s}));
-  ASSERT_TRUE(job.report.outcome.failure);
-  EXPECT_NE(job.report.outcome.failure->message.find("another build"), std::string::npos)
-      << job.report.outcome.failure->message;
-}
-
 TEST(Rounds, AJobReadsTheSnapshotThatItNames) {
   JobCluster cluster({});
   const Epoch snapshot = cluster.write(0, 100, 60);

@@ -4,8 +4,8 @@
 namespace chunkwise {
 namespace {
 
-constexpr JobCluster::Options kCells = {.nodes = 12, .cell_size = 3, .ranges = 40};
-constexpr int64_t kPerAccount = kCells.records_per_account;
+const JobCluster::Options kCells = {.nodes = 12, .cell_size = 3, .ranges = 40};
+const uint64_t kPerAccount = kCells.records_per_account;
 
 // A seed is how many records its lane has read. The piece's body is that too.
 void count_in_lanes(JobCluster& cluster, uint64_t enough) {

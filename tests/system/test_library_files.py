@@ -10,12 +10,13 @@ from datetime import datetime, timezone
 from zoneinfo import ZoneInfo
 
 import pytest
-from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through, probe
 from local_cluster import wait_until
 
 from chunkwise.command import find_program
 
 RECORDS = 6000
+RESIDUES = (1000, 6)
 ZONE = "/usr/share/zoneinfo/America/Mexico_City"
 
 
@@ -32,23 +33,40 @@ def total(rows):
     return sum(r.id for r in rows)
 
 
-@pytest.fixture
-def cluster(start_cluster):
+def residues(rows):
+    counts = Counter(r.id % 1000 for r in rows)
+    return len(counts), max(counts.values())
+
+
+def skip_without_namespaces():
     if subprocess.run(["unshare", "-m", "true"]).returncode:
         pytest.skip("this user cannot make a mount namespace")
-    cluster = start_cluster(3, workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
+
+
+def fill(cluster):
     table = cluster.connect().create_table("t", {"id": "int", "at": "timestamp"}, "id")
     table.presplit([{"id": n} for n in range(0, RECORDS, 200)], total_bytes=1 << 60)
     moment = datetime(2025, 7, 1, 18, 30, tzinfo=timezone.utc)
     table.write([{"id": n, "at": moment} for n in range(RECORDS)])
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    skip_without_namespaces()
+    cluster = start_cluster(3, workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
+    fill(cluster)
     return cluster
 
 
-def restart_last_node_with(cluster, file, in_place_of):
-    cluster.kill(2)
+def restart_with(cluster, node, file, in_place_of):
+    cluster.kill(node)
     script = 'mount --bind "$1" "$2" && exec "$3" up --dir "$4"'
     words = [file, in_place_of, find_program(), cluster.folder]
     subprocess.run(["unshare", "-m", "sh", "-c", script, "sh", *words], check=True)
+
+
+def restart_last_node_with(cluster, file, in_place_of):
+    restart_with(cluster, 2, file, in_place_of)
     return [connect_through(cluster, node).table("t") for node in (0, 2)]
 
 
@@ -96,3 +114,34 @@ def test_modules_that_differ(cluster, tmp_path):
     for _ in range(20):
         job = usual.submit(greys)
         assert job.result() == {0.11: RECORDS} and job.receipt["passes"][0]["nodes"] < 3
+
+
+def test_patching_node_after_node_fails_no_job(start_cluster, tmp_path):
+    """Of five nodes, one or two lack some ranges. Each has a file of its own for one module."""
+    skip_without_namespaces()
+    cluster = start_cluster(5, workers=1, hold_above=100, **SHARED_ROUNDS, **FIXED_RANGES)
+    fill(cluster)
+    modules = [shutil.copy(colorsys.__file__, tmp_path / f"{node}.py") for node in range(5)]
+    for node in range(5):
+        restart_with(cluster, node, modules[node], colorsys.__file__)
+    tables = [connect_through(cluster, node).table("t") for node in range(5)]
+
+    def crews_after_a_job():
+        assert tables[4].run(residues) == RESIDUES
+        return [node["crew"] for node in cluster.status()["nodes"]]
+
+    before = crews_after_a_job()[0]
+    for node in range(4):
+        with modules[node].open("a") as module:
+            module.write("def rgb_to_yiq(r, g, b): return 0.5, 0, 0\n")
+        wait_until(lambda: crews_after_a_job().count(before) == 4 - node)
+        for driver, table in enumerate(tables):
+            assert table.run(greys) == {0.5 if driver <= node else 0.11: RECORDS}
+            assert table.run(residues) == RESIDUES
+    assert "differ, so jobs run apart" in cluster.command("status").stdout
+    assert probe(cluster, "jobs.borrowed") and probe(cluster, "server.job_sent_elsewhere")
+
+    # One that starts on the new files is like those that have seen them change.
+    modules[4].write_text(modules[0].read_text())
+    restart_with(cluster, 4, modules[4], colorsys.__file__)
+    assert len(set(crews_after_a_job())) == 1

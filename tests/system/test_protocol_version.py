@@ -40,7 +40,7 @@ def digest(sources):
 
 
 def test_a_released_protocol_does_not_change():
-    protocol = int(re.search(r"kProtocol = (\d+)", (ROOT / "src/base/protocol.h").read_text())[1])
+    protocol = int(re.search(r"kProtocol = (\d+)", (ROOT / "src/base/release.cpp").read_text())[1])
     current = digest(read_sources(ROOT))
     if protocol in RELEASED:
         assert current == RELEASED[protocol], "a message has changed: raise kProtocol"

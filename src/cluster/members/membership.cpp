@@ -1,5 +1,6 @@
 #include "cluster/members/membership.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -61,7 +62,7 @@ Task<Epoch> Membership::try_join(std::span<const Stamp> held) {
   const JoinNode join{env_.address(),           settings_.failure_domain,
                       node_.view.incarnation(), decode<Incarnation>(known.bytes),
                       settings_.cell_size,      kProtocol,
-                      settings_.machine};
+                      settings_.machine,        node_.view.software()};
   co_return (co_await node_.client.submit(join, deadline)).epoch;
 }
 
@@ -74,8 +75,19 @@ Task<> Membership::reload_layout(Epoch at_least) {
   }
 }
 
+// It replaces its own incarnation, so it is refused if the node has been removed meanwhile.
+Task<> Membership::describe_software(NodeInfo known) {
+  const Time deadline = env_.now() + 10s;
+  const JoinNode join{known.address,       known.domain, known.incarnation, known.incarnation,
+                      settings_.cell_size, kProtocol,    known.machine,     node_.view.software()};
+  const Epoch epoch = (co_await node_.client.submit(join, deadline)).epoch;
+  co_await until(deadline, node_.view.reach(epoch));
+}
+
 Task<> Membership::stay_joined() {
   Signal changed;
+  node_.view.on_new_software = [&] { changed.notify(); };
+  const absl::Cleanup forget = [&] { node_.view.on_new_software = nullptr; };
   bool drained = false;
   auto listening = node_.view.listen([&](const LayoutChange*) {
     if (const NodeInfo* node = node_.view.layout().node_at(env_.address()))
@@ -86,6 +98,9 @@ Task<> Membership::stay_joined() {
     if (!node_.view.self() && !drained) {
       CW_PROBE("cluster.rejoined");
       co_await join();
+    } else if (const NodeInfo* known = node_.view.layout().node(node_.view.self());
+               known != nullptr && known->software != node_.view.software()) {
+      if (!co_await attempt(describe_software(*known))) co_await env_.sleep(200ms);
     } else {
       co_await changed.wait();
     }

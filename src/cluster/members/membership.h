@@ -33,10 +33,12 @@ class Membership {
   const std::string& refusal() const { return refusal_; }
 
   // Joins again whenever the node finds that it was given up for dead, unless it was drained.
+  // It also tells the log when the node's software changes.
   Task<> stay_joined();
 
  private:
   Task<Epoch> try_join(std::span<const Stamp> held);
+  Task<> describe_software(NodeInfo known);
   Task<> join_by(Address sponsor, std::span<const Stamp> held);
   Task<> require_history(std::span<const Stamp> held, Time deadline);
   Task<> adopt(WholeLayout whole);

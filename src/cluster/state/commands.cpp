@@ -7,7 +7,8 @@ namespace {
 
 // A command that has grown is named NAME.n, and was named NAME, NAME.2 and so on. Each earlier name
 // has the fields of that format, and NAME those of `first_format`. None if `stored` is another
-// command's, or a later one.
+// command's, or a later one. After kFieldsFormat, every name ends with the format that was in
+// force.
 std::optional<uint32_t> format_of(std::string_view stored, std::string_view current,
                                   uint32_t first_format) {
   if (stored == current) return kFieldsFormat;
@@ -16,6 +17,9 @@ std::optional<uint32_t> format_of(std::string_view stored, std::string_view curr
   // Formats have one digit, so the names sort by age.
   for (uint32_t format = 2; format < kFieldsFormat && stored.starts_with(first); ++format) {
     if (stored < current && stored == fmt::format("{}.{}", first, format)) return format;
+  }
+  for (uint32_t format = kFieldsFormat + 1; format <= format_of_protocol(kProtocol); ++format) {
+    if (stored.starts_with(first) && stored == fmt::format("{}.{}", first, format)) return format;
   }
   return std::nullopt;
 }
@@ -51,8 +55,11 @@ Command if_allowed(const ClientChange& permit, Command command) {
 }
 
 Bytes encode_command(const Command& command) {
-  return std::visit([](const auto& each) { return fmt::format("{} {}", each.kName, encode(each)); },
-                    command);
+  const uint32_t format = format_of_protocol(protocol_in_force());
+  const auto [name, fields] = std::visit(
+      [&](const auto& each) { return std::pair(each.kName, encode(each, format)); }, command);
+  if (format == kFieldsFormat) return fmt::format("{} {}", name, fields);
+  return fmt::format("{}.{} {}", name.substr(0, name.find('.')), format, fields);
 }
 
 Command decode_command(std::string_view bytes) {

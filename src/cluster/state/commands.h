@@ -3,7 +3,7 @@
 // that it depends on, since members must agree whatever their own settings are.
 //
 // The log stores a command under its name, and later releases must read it. So a released command
-// never changes: add one with a new name, and see base/protocol.h for when it may be sent.
+// only grows, by fields of a later format. A new one is sent only once its protocol is in force.
 #pragma once
 
 #include <chrono>
@@ -19,9 +19,10 @@
 
 namespace chunkwise {
 
-// A known address keeps its id, cell and ranges, whatever became of its disk.
+// A known address keeps its id, cell and ranges, whatever became of its disk. A node that has
+// joined sends it again when its software changes.
 struct JoinNode {
-  static constexpr std::string_view kName = "JoinNode.2";
+  static constexpr std::string_view kName = "JoinNode.5";
   Address address;
   std::string domain;
   Incarnation incarnation;
@@ -29,8 +30,22 @@ struct JoinNode {
   uint32_t cell_size = 0;
   uint32_t protocol = kProtocol;
   std::string machine;
+  Software software;
 
-  CW_GROWN_FIELDS((address, domain, incarnation, replaces, cell_size, protocol), machine)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(address, domain, incarnation, replaces, cell_size, protocol);
+    if (archive.format() > 1) archive(machine);
+    if (archive.format() > 4) archive(software);
+  }
+};
+
+// Puts that protocol in force for good. Refused while any node's build does not speak it.
+struct FinishUpgrade {
+  static constexpr std::string_view kName = "FinishUpgrade";
+  uint32_t protocol = 0;
+
+  CW_FIELDS(protocol)
 };
 
 struct DrainNode {
@@ -616,14 +631,14 @@ struct WithinRoom {
 };
 
 using Command =
-    std::variant<JoinNode, DrainNode, DedicateNodes, ChangeUsers, EditUser, RemoveNode, CreateTable,
-                 PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
-                 MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
-                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
-                 PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
-                 FinishCheckedLoad, UnlessHeld, GiveUpRanges, SetMaintenance, AddStream,
-                 RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable, WithinRoom,
-                 StageUsers, ChangeRanges, StreamEnd>;
+    std::variant<JoinNode, FinishUpgrade, DrainNode, DedicateNodes, ChangeUsers, EditUser,
+                 RemoveNode, CreateTable, PresplitTable, DropTable, AddColumn, SetRetention,
+                 ExpireRecords, SplitRange, MergeRanges, MoveRange, CommitChunk, StagePage,
+                 CommitLoad, AbandonLoad, RehomeChunks, DisownChunks, Trim, RenewLease,
+                 AdvanceRetention, CommitNextLoad, PublishDraft, DiscardDraft, FinishLoad,
+                 MakeChange, EndAttempt, NoteTime, HoldKeys, FinishCheckedLoad, UnlessHeld,
+                 GiveUpRanges, SetMaintenance, AddStream, RemoveStream, AdvanceStream, AddTag,
+                 RemoveTag, AgeTag, PurgeTable, WithinRoom, StageUsers, ChangeRanges, StreamEnd>;
 
 // The command, but refused unless the permit's user, if any, still has its right and its token.
 Command if_allowed(const ClientChange& permit, Command command);

@@ -57,6 +57,7 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
     } catch (const Error& error) {
       result = {epoch(), error.code(), error.what()};
     }
+    note_protocol_in_force(layout_.protocol());
     holds_.end_those_of_closed(writes_.loads);
     if (shares_by_user_) writes_.loads.forget_excess();
     replies.push_back(encode(result));
@@ -83,10 +84,12 @@ Bytes ClusterState::query(std::string_view question) const {
 
 std::function<Bytes()> ClusterState::freeze() const {
   Bytes rest;
+  const uint32_t format = format_of_protocol(layout_.protocol());
   Encoder encoder(rest);
+  encoder.set_format(format);
   encoder(writes_, holds_, streams_, shares_by_user_, last_deletes_, draft_users_);
-  return [layout = layout_.freeze(), rest = std::move(rest)]() mutable {
-    Bytes saved = encode(std::pair(kFieldsFormat, std::move(layout).as_change()));
+  return [format, layout = layout_.freeze(), rest = std::move(rest)]() mutable {
+    Bytes saved = encode(std::pair(format, std::move(layout).as_change()), format);
     saved += std::exchange(rest, {});
     return saved;
   };
@@ -96,10 +99,10 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   Decoder decoder(saved);
   uint32_t format = 0;
   decoder(format);
-  if (format == 0 || format > kFieldsFormat) {
+  if (format == 0 || format > format_of_protocol(kProtocol)) {
     throw Error(ErrorCode::kInternal,
                 "the commit log's state has format {}, and this build reads up to {}; upgrade it",
-                format, kFieldsFormat);
+                format, format_of_protocol(kProtocol));
   }
   decoder.set_format(format);
   LayoutChange whole;
@@ -115,6 +118,7 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   if (format >= 4) decoder(shares_by_user_, last_deletes_, draft_users_);
   layout_ = {};
   layout_.apply(whole);
+  note_protocol_in_force(layout_.protocol());
   CW_CHECK(epoch() == stamp.epoch);
 }
 

@@ -135,17 +135,18 @@ Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
   if (credentials_.tls() && !stream.peer_is_certified()) {
     throw Error(ErrorCode::kDenied, "it showed no certificate");
   }
-  const Bytes ours = encode(
-      Greeting{kProtocol, kOldestProtocol, cluster_, address_, secure_random_bytes(kNonceBytes)});
+  const uint32_t oldest = protocol_in_force();
+  const Bytes ours =
+      encode(Greeting{kProtocol, oldest, cluster_, address_, secure_random_bytes(kNonceBytes)});
   co_await write_short(stream, ours);
   const Bytes theirs = co_await read_short(stream);
   auto greeting = decode<Greeting>(theirs);
-  if (greeting.protocol < kOldestProtocol || greeting.oldest_protocol > kProtocol) {
+  if (greeting.protocol < oldest || greeting.oldest_protocol > kProtocol) {
     throw Error(ErrorCode::kDenied,
                 "{} speaks versions {} to {} of the protocol, and this node {} to {}; run releases "
-                "that share one, or stop all nodes to upgrade them",
-                greeting.address, greeting.oldest_protocol, greeting.protocol, kOldestProtocol,
-                kProtocol);
+                "that share one, or stop all nodes to upgrade them. An upgrade that has been "
+                "finished cannot be rolled back",
+                greeting.address, greeting.oldest_protocol, greeting.protocol, oldest, kProtocol);
   }
   if (greeting.cluster != cluster_) throw Error(ErrorCode::kDenied, "it is in another cluster");
 

@@ -53,7 +53,7 @@ void Checkpoints::record(RecordedCall call) {
 bool Checkpoints::is_usable(const exchange::Space& space, NodeId node) const {
   const NodeInfo* const info = context_.view.layout().node(node);
   return info != nullptr && !info->draining && !router_.seems_down(node) &&
-         !space.avoided().contains(node);
+         !space.avoided().contains(node) && context_.view.software_of(node).is_in(space.crew());
 }
 
 Incarnation Checkpoints::incarnation_of(NodeId node) const {

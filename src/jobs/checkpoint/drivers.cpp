@@ -10,8 +10,8 @@ namespace {
 constexpr int kIntervalPerSlowReplay = 2;
 constexpr Duration kBetweenLooks = 250ms;
 
-uint64_t subject_of(const ReadPoint& point, const std::string& libraries, uint64_t build) {
-  uint64_t digest = checksum(encode(point.sample) + libraries, point.snapshot.epoch.value ^ build);
+uint64_t subject_of(const ReadPoint& point, Crew crew) {
+  uint64_t digest = checksum(encode(point.sample), point.snapshot.epoch.value ^ crew);
   const auto add = [&](const TableInfo& table) {
     digest = checksum(encode(table.schema), digest ^ table.id.value);
   };
@@ -34,8 +34,8 @@ Drivers::Driver::Driver(Drivers& job, uint64_t subject)
 
 Task<JobOutcome> Drivers::drive() {
   const std::string libraries = context_.executor.libraries_for(request_, point_.needs);
-  const uint64_t subject = subject_of(point_, libraries, context_.settings.build);
   reader_.set_libraries(libraries);
+  const uint64_t subject = subject_of(point_, reader_.space().crew());
   has_diverged_ = false;
   std::unique_ptr<Driver> driver = std::move(standby_);
   if (driver && !driver->has_ended && driver->fresh_starts == recovery_.fresh_starts()) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/checksum.h"
+#include "base/versioned.h"
 #include "ingest/offload.h"
 #include "server/jobs/job_copy.h"
 #include "server/jobs/job_request.h"
@@ -32,14 +33,14 @@ struct Head {
 };
 
 Bytes frame_of(Bytes bytes) {
-  const uint64_t sum = checksum(bytes, kProtocol);
+  const uint64_t sum = checksum(bytes, kFirstRollingProtocol);
   return encode(Frame{sum, std::move(bytes)});
 }
 
 Bytes next_frame(Decoder& decoder) {
   Frame frame;
   decoder(frame);
-  if (frame.first == checksum(frame.second, kProtocol)) return std::move(frame.second);
+  if (frame.first == checksum(frame.second, kFirstRollingProtocol)) return std::move(frame.second);
   throw Error(ErrorCode::kCorrupt, "a checksum is wrong");
 }
 
@@ -52,7 +53,7 @@ Contents parse(std::string_view file) {
   Contents contents;
   const Result<> read = capture([&] {
     for (Decoder decoder(file); decoder.remaining() > 0;) {
-      auto head = decode<Head>(next_frame(decoder));
+      auto head = decode_versioned<Head>(next_frame(decoder));
       Rope reply;
       while (reply.size() < head.reply_bytes) {
         reply.append(next_frame(decoder));
@@ -144,7 +145,7 @@ Task<std::string> ResultFiles::write(std::vector<JobPtr> jobs) {
     pending += co_await offload_if_large(
         env_, size_of(*job->request), [head = std::move(head), request = job->request]() mutable {
           head.job.request = *request;
-          return frame_of(encode(head));
+          return frame_of(encode_versioned(head));
         });
     for (Rope rest = job->reply; !rest.empty();) {
       pending += frame_of(rest.take_front(kReplyPartBytes));

@@ -1,3 +1,4 @@
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "cluster/credit_bank.h"
 #include "cluster/pools.h"
@@ -16,7 +17,7 @@ Json describe_end(const std::optional<Maintenance>& maintenance) {
   return maintenance ? Json(to_text(absl::FromUnixSeconds(maintenance->until))) : Json(nullptr);
 }
 
-Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down) {
+Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down, bool with_settings) {
   Json nodes = Json::array();
   for (const auto& [id, node] : view.layout().nodes()) {
     nodes.push_back({{"id", id.value},
@@ -30,7 +31,11 @@ Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down) {
                      {"draining", node.draining},
                      {"maintenance_until", describe_end(node.maintenance)},
                      {"log_only", node.dedicated},
-                     {"ranges", view.layout().count_on(id)}});
+                     {"ranges", view.layout().count_on(id)},
+                     {"build", node.software.build},
+                     {"protocol", node.protocol},
+                     {"crew", fmt::format("{:016x}", checksum(encode(node.software.crews)))}});
+    if (with_settings) nodes.back()["settings"] = node.software.settings;
   }
   return nodes;
 }
@@ -103,6 +108,12 @@ Task<Json> find_what_holds_writes(const ApiCall& call) {
   co_return reasons;
 }
 
+AskWhyNotStop nodes_asked_for(const JsonObject& body) {
+  AskWhyNotStop nodes{body.text("address", ""), body.text("domain", "")};
+  if (nodes.node.empty() != nodes.domain.empty()) return nodes;
+  throw Error(ErrorCode::kInvalidInput, "give either a node's 'address' or a 'domain'");
+}
+
 // What is wrong with this node itself, if anything.
 std::string trouble_of(const ApiContext& context, bool reaches_log) {
   if (!context.joined) {
@@ -168,8 +179,9 @@ Task<HttpResponse> status(ApiCall& call) {
                          {"epoch", view.epoch().value},
                          {"trim_epoch", view.trim().value},
                          {"oldest_snapshot", view.retention().value},
+                         {"protocol", view.layout().protocol()},
                          {"log", describe_log(members)},
-                         {"nodes", describe_nodes(view, down)},
+                         {"nodes", describe_nodes(view, down, call.is_admin())},
                          {"wanted_voters", wanted_voters(view.layout(), can_store)},
                          {"copies", view.layout().copies()},
                          {"ranges_short_of_copies", short_ranges},
@@ -195,6 +207,7 @@ Task<HttpResponse> node_counters(ApiCall& call) {
   }
   co_return json_response({{"address", env.address()},
                            {"id", view.self().value},
+                           {"build", view.software().build},
                            {"protocol", kProtocol},
                            {"epoch", view.epoch().value},
                            {"cell", view.cell().value},
@@ -234,11 +247,8 @@ Task<HttpResponse> drain(ApiCall& call) {
 
 Task<HttpResponse> maintenance(ApiCall& call) {
   const JsonObject body = call.json_body({"address", "domain", "seconds"});
-  const std::string address = body.text("address", "");
-  const std::string domain = body.text("domain", "");
+  const auto [address, domain] = nodes_asked_for(body);
   const uint64_t seconds = body.count("seconds", UINT64_MAX);
-  if (address.empty() == domain.empty())
-    throw Error(ErrorCode::kInvalidInput, "give either a node's 'address' or a 'domain'");
   if (seconds > kLongestMaintenanceSeconds) {
     throw Error(ErrorCode::kInvalidInput,
                 "give the maintenance up to {} 'seconds' (a week), or 0 to end it",
@@ -253,17 +263,11 @@ Task<HttpResponse> maintenance(ApiCall& call) {
   co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
     StoreNode& store = call.context.store;
     command.down = co_await call.context.inquirer.find_down_nodes();
-    command.nodes = nodes_named(store.view().layout(), address);
+    command.nodes = require_nodes(store.view().layout(), address, domain);
     command.voters.clear();
     for (const auto& [id, node] : store.view().layout().nodes()) {
-      if (node.domain == domain) command.nodes.insert(id);
       if (command.nodes.contains(id)) addresses.insert(node.address);
       if (std::ranges::count(store.log().members(), node.address) > 0) command.voters.push_back(id);
-    }
-    if (command.nodes.empty()) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "the cluster has no node {} {}; `chunkwise status --json` lists them",
-                  domain.empty() ? "at" : "in the failure domain", address + domain);
     }
     change.right = Right::kAdmin;
     call.note_setting(change, "maintenance of " + address + domain);
@@ -273,11 +277,24 @@ Task<HttpResponse> maintenance(ApiCall& call) {
 }
 
 Task<HttpResponse> can_stop(ApiCall& call) {
-  const AskWhyNotStop question{call.json_body({"address"}).text("address")};
+  const AskWhyNotStop question = nodes_asked_for(call.json_body({"address", "domain"}));
   StoreNode& store = call.context.store;
   co_await store.client().refresh(call.deadline());
   const std::string reason = co_await ask_counter(call, question);
   co_return json_response({{"safe", reason.empty()}, {"reason", reason}});
+}
+
+Task<HttpResponse> finish_upgrade(ApiCall& call) {
+  FinishUpgrade finish;
+  co_await call.change_once([&](ClientChange change) {
+    // The newest that any node speaks, so that it does not matter which is asked.
+    for (const auto& [id, node] : call.context.store.view().layout().nodes()) {
+      finish.protocol = std::max(finish.protocol, node.protocol);
+    }
+    change.right = Right::kAdmin;
+    return call.make_change(change, finish);
+  });
+  co_return json_response({{"protocol", std::max(finish.protocol, protocol_in_force())}});
 }
 
 Task<HttpResponse> trust_disks(ApiCall& call) {

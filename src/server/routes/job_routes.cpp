@@ -5,6 +5,7 @@
 
 #include "base/built_in_support.h"
 #include "base/checksum.h"
+#include "base/probe.h"
 #include "server/jobs/job_request.h"
 #include "server/routes/job_asker.h"
 #include "server/routes/routes.h"
@@ -17,6 +18,8 @@ constexpr Duration kSignOfLifeInterval = 250ms;
 constexpr uint64_t kBeatsPerMeasure = 4;
 constexpr Duration kBetweenReminders = 1s;
 constexpr Duration kCutOffPatience = 3s;
+// A client may know of no other node, so a later attempt is served wherever it comes.
+constexpr uint64_t kAttemptsSentElsewhere = 3;
 constexpr uint64_t kDefaultListed = 100;
 constexpr uint64_t kMostListed = 2000;
 constexpr uint64_t kMostSharesShown = 4000;
@@ -307,6 +310,14 @@ Task<HttpResponse> run_job(ApiCall& call) {
       response.headers["chunkwise-job"] = to_text(point.resumes);
       co_return co_await relay_reply(call, std::move(*job), std::move(response));
     }
+  }
+  if (!call.request.header("chunkwise-attempt").empty() &&
+      attempt.number < kAttemptsSentElsewhere &&
+      call.context.jobs.is_better_elsewhere(point, request, origin.needs)) {
+    CW_PROBE("server.job_sent_elsewhere");
+    throw Error(ErrorCode::kUnavailable,
+                "few nodes have the build and the libraries of {}; try another node",
+                call.context.env.address());
   }
   cancel_replaced_job(call);
   if (call.flag("stream") && !keep && call.connection.takes_parts()) {

@@ -27,6 +27,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/drain", routes::drain, kAdmin, kAudited},
     {"POST", "/v1/maintenance", routes::maintenance, kAdmin, kAudited},
     {"POST", "/v1/can-stop", routes::can_stop, kAdmin},
+    {"POST", "/v1/finish-upgrade", routes::finish_upgrade, kAdmin, kAudited},
     {"POST", "/v1/trust-disks", routes::trust_disks, kAdmin, kAudited},
 
     {"GET", "/v1/users", routes::list_users, kUser},

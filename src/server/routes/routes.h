@@ -13,6 +13,7 @@ Task<HttpResponse> node_counters(ApiCall& call);
 Task<HttpResponse> drain(ApiCall& call);
 Task<HttpResponse> maintenance(ApiCall& call);
 Task<HttpResponse> can_stop(ApiCall& call);
+Task<HttpResponse> finish_upgrade(ApiCall& call);
 Task<HttpResponse> trust_disks(ApiCall& call);
 
 // table_routes.cpp
