@@ -189,6 +189,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Short filters, gates and searches](short-filters-and-gates.md)
 - [The hash of a word, and the vector state after a checksum](word-hash.md)
 - [Iterators, slices and reductions stay out of the heap](values-in-registers.md)
+- [State in classes costs what plain state does](state-in-classes.md)
 - [What the switches of native code and the specialiser gain](measured-switches.md)
 
 ## Pythons, packages and models

@@ -83,6 +83,10 @@ class NativeEngine : public Engine {
     } catch (const Raised&) {
       return false;
     }
+    for (size_t i = session_.machine.program().variables.size(); i < session_.variables.size();
+         ++i) {
+      if (!fits(i)) return false;
+    }
     return std::ranges::all_of(carry_, [&](VariableIndex variable) { return fits(variable); });
   }
 
@@ -165,9 +169,7 @@ class NativeEngine : public Engine {
         stretch.calls.push_back(sink.take());
       std::vector<Cell> carry;
       for (const VariableIndex variable : carry_)
-        carry.push_back(session_.variables[variable]);
-      for (const Cell cell : carry)
-        stretch.carry.push_back(session_.machine.to_value(cell));
+        stretch.carry.push_back(session_.value_of(variable, carry));
       session_.machine.require_trees(carry);
     } catch (const Raised&) {
       return std::nullopt;

@@ -233,6 +233,15 @@ struct ScoutPlan {
   CW_FIELDS(limit_variable, limit, takes_every_row, counts_itself, lines)
 };
 
+// A carried variable that holds True in place of a value like `model`, whose parts are the
+// variables from `first` on (rewrite/parts.cpp).
+struct PartsPlan {
+  VariableIndex first = 0;
+  Value model;
+
+  CW_FIELDS(first, model)
+};
+
 // A CompiledProgram's `object`.
 struct Manifest {
   Bytes machine_code;                   // An ELF object.
@@ -252,12 +261,13 @@ struct Manifest {
   std::optional<VectorLoopPlan> search;
   VectorLoopPlan tally_loop;
   std::optional<ScoutPlan> scout;
+  std::map<VariableIndex, PartsPlan> parts;
   bool has_filter = false;
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
             entry_tables, text_uses, memos, tallies, leads, filter, gate, search, tally_loop, scout,
-            has_filter, computes_decimals)
+            parts, has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

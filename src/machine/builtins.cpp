@@ -37,7 +37,8 @@ std::vector<Builtin> builtins_for(const Instruction& operation) {
 std::vector<Builtin> text_builtins_for(const Instruction& operation) {
   const bool only_parses =
       operation.op == Op::kCallLibrary
-          ? among(operation.name, {"builtins.int", "builtins.float", "builtins.len", kIpv4Number})
+          ? among(operation.name, {"builtins.int", "builtins.float", "builtins.len",
+                                   "decimal.Decimal", kIpv4Number})
           : operation.op == Op::kCallMethod && operation.name == "encode";
   if (only_parses || operation.op == Op::kUnbox) return builtins_for(operation);
   return builtins_among(

@@ -313,7 +313,8 @@ SoughtCode find_code(Frame* frame, uint64_t column, Tag tag, int64_t word) {
 const TextSet* text_set(Frame* frame, Tag tag, int64_t word) {
   static const TextSet kBlank;
   return search_or(frame, &kBlank, [&](Searches& s) {
-    return frame->session->pin({tag, word}) ? &s.text_set({tag, word}) : &kBlank;
+    return frame->session->pin({tag, word}) ? &s.text_set(frame->session->machine, {tag, word})
+                                            : &kBlank;
   });
 }
 

@@ -53,6 +53,12 @@ inline Cell compared_form(const Machine& machine, Cell cell) {
       cell.tag == Tag::kObject && machine.class_of(cell).kind == ClassKind::kEnum;
   return is_member ? compared_form_of_member(machine, cell) : cell;
 }
+// The same, but it never gives up: a member whose equality is unknown stays as it is.
+inline Cell plain_form(const Machine& machine, Cell cell) {
+  const bool is_unknown = cell.tag == Tag::kObject &&
+                          equality_of_members(machine.class_of(cell)) == MemberEquality::kUnknown;
+  return is_unknown ? cell : compared_form(machine, cell);
+}
 
 // A dataclass instance's fields.
 absl::InlinedVector<Cell, 8> compared_fields(const Machine& machine, Cell object);

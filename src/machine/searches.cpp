@@ -53,8 +53,8 @@ SoughtCode Searches::find_code(ColumnIndex column, Cell text) {
   return {1, reinterpret_cast<uintptr_t>(sought->rows.data()) - frame_.base * sizeof(uint32_t)};
 }
 
-const TextSet& Searches::text_set(Cell container) {
-  return sets_.try_emplace(container.word, container).first->second;
+const TextSet& Searches::text_set(const Machine& machine, Cell container) {
+  return sets_.try_emplace(container.word, machine, container).first->second;
 }
 
 const uint8_t* Searches::members(ColumnIndex column, const TextSet& set) {

@@ -24,7 +24,7 @@ class Searches {
 
   SoughtCode find_code(ColumnIndex column, Cell text);
 
-  const TextSet& text_set(Cell container);
+  const TextSet& text_set(const Machine& machine, Cell container);
   // A byte for each code, which is set for a member.
   const uint8_t* members(ColumnIndex column, const TextSet& set);
   // The same by row, for the rows of the current vector loop.

@@ -17,6 +17,27 @@ void trust_set_order(Cell cell) {
   for_each_entry(table_of(cell), [](Cell, Cell value) { trust_set_order(value); });
 }
 
+// The items of its Value from one part to the next.
+size_t stride_of(const PartsPlan& plan) {
+  return plan.model.kind() == Kind::kList ? 1 : 2;
+}
+
+void set_parts(Session& session, VariableIndex index, const PartsPlan& plan, const Value& value) {
+  const std::span<const Value> model = plan.model.items();
+  const bool is_there = value.bound() && value.kind() != Kind::kNone;
+  if (is_there && (value.kind() != plan.model.kind() || value.number() != plan.model.number() ||
+                   value.items().size() != model.size())) {
+    give_up();
+  }
+  session.variables[index] = is_there ? Cell::boolean(true) : session.machine.to_cell(value);
+  const size_t stride = stride_of(plan);
+  for (size_t i = 0; i < model.size(); i += stride) {
+    if (is_there && stride > 1 && value.items()[i] != model[i]) give_up();
+    session.set_variable(plan.first + i / stride,
+                         is_there ? value.items()[i + stride - 1] : Value(), false);
+  }
+}
+
 }  // namespace
 
 Session::Session(const Program& program, const Manifest& manifest, const EngineInputs& inputs,
@@ -24,8 +45,8 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
     : manifest(manifest),
       machine(program, manifest, library, frame.end),
       dictionaries(machine, manifest, frame),
-      variables(program.variables.size()) {
-  for (VariableIndex i = 0; i < variables.size(); ++i) {
+      variables(manifest.variable_tags.size()) {
+  for (VariableIndex i = 0; i < program.variables.size(); ++i) {
     if (program.variables[i].role == Role::kConstant) set_variable(i, inputs.values.at(i), true);
   }
   machine.heap().keep_for_good();
@@ -49,16 +70,30 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
 }
 
 void Session::set_variable(VariableIndex index, const Value& value, bool may_be_encoded) {
-  const Variable& variable = machine.program().variables[index];
-  if (!may_be_encoded || !is_encoded(variable, value)) {
+  const std::vector<Variable>& declared = machine.program().variables;
+  if (const auto plan = manifest.parts.find(index); plan != manifest.parts.end()) {
+    set_parts(*this, index, plan->second, value);
+  } else if (!may_be_encoded || !is_encoded(declared[index], value)) {
     variables[index] = machine.to_cell(value);
-  } else if (variable.is_read_by_key) {
-    const bool trusts = variable.role == Role::kConstant && !machine.program().walks_sets;
+  } else if (declared[index].is_read_by_key) {
+    const bool trusts = declared[index].role == Role::kConstant && !machine.program().walks_sets;
     variables[index] =
         sealed.emplace_back(machine, value.text(), trusts ? trust_set_order : nullptr).dict();
   } else {
     variables[index] = from_box(machine, value.text());
   }
+}
+
+Value Session::value_of(VariableIndex index, std::vector<Cell>& cells) const {
+  const auto found = manifest.parts.find(index);
+  if (found == manifest.parts.end() || variables[index].tag != Tag::kBool)
+    return machine.to_value(cells.emplace_back(variables[index]));
+  const PartsPlan& plan = found->second;
+  std::vector<Value> items(plan.model.items().begin(), plan.model.items().end());
+  const size_t stride = stride_of(plan);
+  for (size_t i = 0; i < items.size(); i += stride)
+    items[i + stride - 1] = value_of(plan.first + i / stride, cells);
+  return Value::of_items(plan.model.kind(), std::move(items), plan.model.number());
 }
 
 void Session::clear_calls() {

@@ -25,8 +25,10 @@ struct Session {
   Session(const Program& program, const Manifest& manifest, const EngineInputs& inputs,
           Library& library);
 
-  // Forgets all calls.
   void set_variable(VariableIndex index, const Value& value, bool may_be_encoded);
+  // Adds the cells that it is made from to `cells`.
+  Value value_of(VariableIndex index, std::vector<Cell>& cells) const;
+  // Forgets all calls.
   void clear_calls();
   // Keeps a container that is known by its address. False once there are too many, as when the
   // prologue makes one afresh each time.

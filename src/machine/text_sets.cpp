@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/vector_clones.h"
+#include "machine/order.h"
 #include "machine/table.h"
 
 namespace chunkwise::codegen {
@@ -52,7 +53,7 @@ void for_each_likely(const ColumnView& dictionary, Likely likely, Visit visit) {
 
 }  // namespace
 
-TextSet::TextSet(Cell container) {
+TextSet::TextSet(const Machine& machine, Cell container) {
   constexpr size_t kLeastBits = 4096;
   constexpr size_t kBitsPerText = 16;
   constexpr Tags kPlain =
@@ -67,6 +68,7 @@ TextSet::TextSet(Cell container) {
   std::vector<std::string_view> texts;
   texts.reserve(size);
   const auto add = [&](Cell member, Cell = {}) {
+    member = plain_form(machine, member);
     if (!is(member, kPlain)) is_whole = 0;
     if (member.tag == Tag::kNone) has_none = 1;
     if (member.tag == Tag::kStr) texts.push_back(text_of(member));

@@ -11,11 +11,13 @@
 
 namespace chunkwise::codegen {
 
+class Machine;
+
 class TextSet {
  public:
   TextSet() = default;
   // The container must last as long as this does.
-  explicit TextSet(Cell container);
+  TextSet(const Machine& machine, Cell container);
 
   // The text is padded, as an atom's is.
   bool has(std::string_view text) const;

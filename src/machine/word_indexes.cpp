@@ -4,6 +4,7 @@
 #include <random>
 
 #include "machine/builtins.h"
+#include "machine/order.h"
 #include "machine/table.h"
 
 namespace chunkwise::codegen {
@@ -81,13 +82,14 @@ void WordIndexes::Arrays::resize(size_t slots, size_t values) {
   index.words = words.data();
 }
 
-bool WordIndexes::Arrays::fill(Cell container, Tag key) {
+bool WordIndexes::Arrays::fill(const Machine& machine, Cell container, Tag key) {
   const bool is_dict = is(container, kDicts);
   std::vector<int64_t> own_keys;
   std::vector<Cell> values;
   Cell at_none;
   bool is_whole = true;
   const auto add = [&](Cell each, Cell value) {
+    each = plain_form(machine, each);
     is_whole &= !is(each, kLookalikes) && value.tag != Tag::kFailed;
     if (each.tag == Tag::kNone) at_none = value;
     if (each.tag != key) return;
@@ -125,7 +127,8 @@ const WordIndex& WordIndexes::of(Cell container, Tag key) {
   if (!is(container, kDicts | kSets | kIndexables) || object_of(container).size > kMostKeys)
     return blank();
   const auto [known, is_new] = arrays_.try_emplace({container.word, key});
-  if (auto made = is_new ? std::make_unique<Arrays>() : nullptr; made && made->fill(container, key))
+  if (auto made = is_new ? std::make_unique<Arrays>() : nullptr;
+      made && made->fill(machine_, container, key))
     known->second = std::move(made);
   return known->second ? known->second->index : blank();
 }

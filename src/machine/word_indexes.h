@@ -42,7 +42,7 @@ class WordIndexes {
     Arrays(const Arrays&) = delete;
 
     // False if words do not settle what it holds.
-    bool fill(Cell container, Tag key);
+    bool fill(const Machine& machine, Cell container, Tag key);
     void resize(size_t slots, size_t values);
 
     WordIndex index;

@@ -28,6 +28,7 @@
 #include "transform/normalize/package_numbers.h"
 #include "transform/normalize/settled.h"
 #include "transform/normalize/simplify.h"
+#include "transform/specialise/settings.h"
 #include "transform/specialise/specialise.h"
 
 namespace chunkwise {
@@ -478,6 +479,25 @@ Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered, Carrying carrying) {
   return nests_too_deeply(plan.program) ? sequential(at(lowered.line, kTooDeep)) : plan;
 }
 
+// Its mode, and whether some log has a row for each call.
+using Cost = std::pair<Mode, bool>;
+constexpr Cost kLeastCost(Mode::kParallel, false);
+
+Cost cost_of(const Plan& plan) {
+  return {plan.mode, !std::ranges::all_of(plan.logs, &Log::is_folded)};
+}
+
+Plan plan_specialised(const Loop& loop, const LoweredLoop& lowered, Carrying carrying) {
+  std::optional<Specialised> specialised = specialise(loop);
+  if (!specialised) return plan_as_it_is(loop, lowered, carrying);
+  Plan plan = plan_as_it_is(std::move(specialised->loop), lowered, carrying);
+  plan.fixed.assign(specialised->fixed.begin(), specialised->fixed.end());
+  if (cost_of(plan) == kLeastCost) return plan;
+  // Copies of the code that updates a variable may agree less well than one loop does.
+  Plan plain = plan_as_it_is(loop, lowered, carrying);
+  return cost_of(plain) < cost_of(plan) ? plain : plan;
+}
+
 }  // namespace
 }  // namespace analysis
 
@@ -498,17 +518,18 @@ Plan plan_loop(const LoweredLoop& lowered, Carrying carrying) {
   if (lowered.source) read_source(loop, *lowered.source);
   if (lowered.is_out_of_order) loop.unordered_rows = lowered.source->format;
   if (lowered.grouper && !gather_groups(loop, *lowered.grouper)) return {};
-  std::optional<Specialised> specialised = specialise(loop);
-  if (!specialised) return plan_as_it_is(std::move(loop), lowered, carrying);
-  Plan plan = plan_as_it_is(std::move(specialised->loop), lowered, carrying);
-  plan.fixed.assign(specialised->fixed.begin(), specialised->fixed.end());
+  Plan plan = plan_specialised(loop, lowered, carrying);
   const auto cost = [](const Plan& each) {
-    return std::pair(each.mode, std::ranges::count(each.logs, false, &Log::is_folded) > 0);
+    const auto is_shared = [](const Variable& variable) {
+      return variable.role == Role::kCarried && !variable.is_of_group;
+    };
+    return std::pair(cost_of(each), std::ranges::any_of(each.program.variables, is_shared));
   };
-  if (cost(plan) == std::pair(Mode::kParallel, false)) return plan;
-  // Copies of the code that updates a variable may agree less well than one loop does.
-  Plan plain = plan_as_it_is(std::move(loop), lowered, carrying);
-  return cost(plain) < cost(plan) ? plain : plan;
+  if (plan.mode == Mode::kSequential || cost(plan) == std::pair(kLeastCost, false)) return plan;
+  std::optional<Loop> apart = with_settings_apart(loop);
+  if (!apart) return plan;
+  Plan folded = plan_specialised(*apart, lowered, carrying);
+  return cost(folded) < cost(plan) ? folded : plan;
 }
 
 }  // namespace chunkwise

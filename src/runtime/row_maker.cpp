@@ -291,6 +291,10 @@ class RowMaker {
       widen(boxes_[*packing.column], values.encoded()->type);
       return fill_flat(rows_.columns.at(*packing.column), values.encoded()->boxes.view());
     }
+    if (packing.whole.kind == Kind::kRecord && values.whole().kind == Kind::kRecord &&
+        !values.items().empty()) {
+      return fill_fields(packing, values);
+    }
     if (packing.column || values.items().empty() || values.whole() != packing.whole)
       return fill_each(packing, values);
     bool fits = packing.items.size() == values.items().size();
@@ -298,6 +302,16 @@ class RowMaker {
       fits = fill(packing.items[i], values.items()[i]);
     }
     return fits;
+  }
+
+  // A record's packing may leave out columns that nothing will read.
+  bool fill_fields(const Packing& packing, const ValueColumn& records) {
+    const std::vector<ColumnIndex>& given = records.whole().columns;
+    for (size_t i = 0; i < packing.items.size(); ++i) {
+      const size_t place = std::ranges::find(given, packing.whole.columns.at(i)) - given.begin();
+      if (place == given.size() || !fill(packing.items[i], records.items()[place])) return false;
+    }
+    return true;
   }
 
   void note_kinds(ColumnIndex column) {

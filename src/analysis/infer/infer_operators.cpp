@@ -154,7 +154,14 @@ Abstract Inferrer::binary(const Name& symbol, const Call& call, bool in_place) {
                           : kNumbers & ~kHuge;
   const bool total = among(symbol, {Operation::kPlus, Operation::kMinus, Operation::kTimes}) ||
                      (symbol.has(kDivides) && is_nonzero(call.constant(1)));
-  cannot_raise((total && left.only(exact) && right.only(exact)) ||
+  constexpr int64_t kFewCopies = 4096;
+  const Value* const copies = symbol == Operation::kTimes ? call.constant(1) : nullptr;
+  const bool repeats_display =
+      copies != nullptr && copies->kind() == Kind::kInt && copies->number() <= kFewCopies &&
+      left.kinds == 0 && std::ranges::all_of(left.objects, [&](uint32_t id) {
+        return heap_[id].kind == Kind::kList && heap_[id].length == 1 && !heap_[id].changes;
+      });
+  cannot_raise(repeats_display || (total && left.only(exact) && right.only(exact)) ||
                (symbol.has(kBitwise) && left.only(kWhole) && right.only(kWhole)));
   return result;
 }

@@ -16,8 +16,7 @@ std::optional<int64_t> only_class_of(Flow& f, Ref value) {
 }
 
 void expect_class(Flow& f, Ref value, int64_t number) {
-  if (value->constant.bound()) return;
-  f.guard(f.CreateICmpEQ(f.load_word(value->payload, offsetof(Object, number)), f.word(number)));
+  f.guard(f.CreateICmpEQ(emit_number_of(f, value), f.word(number)));
 }
 
 bool expect_member(Flow& f, Ref value, MemberEquality equality) {
@@ -31,15 +30,22 @@ bool expect_member(Flow& f, Ref value, MemberEquality equality) {
 
 }  // namespace
 
+Wire emit_number_of(Flow& f, Ref value) {
+  if (value->constant.kind() == Kind::kObject) return f.word(value->constant.number());
+  const auto load = [&] { return f.load_word(value->payload, offsetof(Object, number)); };
+  // The vector loops can then use it.
+  const Ref root = value->root();
+  const bool is_there = root->invariant && root->unchecked_tag == nullptr && root->is(Tag::kObject);
+  return is_there && root->payload == value->payload ? f.hoist(load) : load();
+}
+
 bool expect_unique_member(Flow& f, Ref value) {
   return expect_member(f, value, MemberEquality::kIdentity);
 }
 
 Ref emit_member_value(Flow& f, Ref value) {
   if (!expect_member(f, value, MemberEquality::kValue)) return nullptr;
-  const Wire address = emit_lookup(f, value, f.literal(Value::str("value")));
-  f.guard(f.CreateIsNotNull(address));
-  return f.load_cell(address, f.types.load(value->type.node, part_named("value")));
+  return emit_get_attribute(f, operation(Op::kGetAttribute, "value"), value);
 }
 
 std::optional<int64_t> dataclass_of(Flow& f, Ref value) {

@@ -6,6 +6,9 @@
 
 namespace chunkwise::codegen {
 
+// The class or function of a value in memory.
+Wire emit_number_of(Flow& f, Ref value);
+
 // Whether it is a member of an enum that equals only itself.
 bool expect_unique_member(Flow& f, Ref value);
 // The value of a member of an IntEnum or the like; otherwise null.

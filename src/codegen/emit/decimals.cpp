@@ -274,6 +274,38 @@ Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& 
   return nullptr;
 }
 
+// Two decimals of up to 15 digits never have one nearest double. So if some cents have this one,
+// they are its shortest text, which has at least one place.
+Ref emit_decimal_of_float(Flow& f, const Instruction& to_text, Ref number) {
+  const auto nearest = [&](double scale) {
+    const Wire scaled = f.CreateFMul(number->payload, f.number(scale));
+    return f.CreateUnaryIntrinsic(llvm::Intrinsic::rint, scaled);
+  };
+  const auto is_exact = [&](Wire whole, double scale) {
+    return f.CreateFCmpOEQ(f.CreateFDiv(whole, f.number(scale)), number->payload);
+  };
+  const Wire cents = nearest(100);
+  const Wire size = f.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, cents);
+  const Wire is_usual =
+      f.both(f.both(is_exact(cents, 100), f.CreateFCmpOLT(size, f.number(1e15))),
+             f.CreateICmpNE(f.as_word(number), f.word(std::bit_cast<int64_t>(-0.0))));
+  const auto by_cents = [&] {
+    const Wire tenths = nearest(10);
+    const Wire has_one_place = is_exact(tenths, 10);
+    const Wire digits =
+        f.CreateFPToSI(f.CreateSelect(has_one_place, tenths, cents), f.getInt64Ty());
+    const Wire scale =
+        f.CreateSelect(has_one_place, f.word(decimal_word(0, -1)), f.word(decimal_word(0, -2)));
+    return f.make({Tag::kDecimal}, join(f, digits, scale));
+  };
+  const auto by_text = [&] {
+    const Ref text = emit_library_call(f, to_text, {number});
+    f.site = subsite(f.site, 1);
+    return emit_library_call(f, operation(Op::kCallLibrary, "decimal.Decimal"), {text});
+  };
+  return f.choose(is_usual, by_cents, by_text, Odds::kLikely);
+}
+
 Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments) {
   const Ref number = arguments.empty() ? f.none() : arguments[0];
   if (!is_quotient(number) && (!number->is(Tag::kDecimal) || number->invariant)) return nullptr;

@@ -65,6 +65,8 @@ Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value);
 // it.
 Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& liveness,
                      const Refs& arguments);
+// `Decimal(str(x))` of a float, given `str`'s call.
+Ref emit_decimal_of_float(Flow& f, const Instruction& to_text, Ref number);
 // A call of quantize, round, int and the like.
 Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments);
 Ref emit_quotient_order(Flow& f, const Name& name, Ref left, Ref right);

@@ -176,7 +176,8 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
                                         Manifest& manifest) {
   const Program& program = rewritten.program;
   auto module = std::make_unique<llvm::Module>("piece", context);
-  manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size())};
+  manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size()),
+              .parts = rewritten.parts};
   knowledge.key_indexes.clear();
   knowledge.name_places = 0;
   knowledge.types.changed = false;

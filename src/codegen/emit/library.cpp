@@ -226,6 +226,8 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
         (kind == Kind::kSet || kind == Kind::kDict || kind == Kind::kCounter)) {
       return emit_table(f, static_cast<Tag>(*kind));
     }
+    if (name == Operation::kDecimal && arguments.size() == 1 && arguments[0]->is(Tag::kDecimal))
+      return arguments[0];
     if (name.text().starts_with(kBuiltins)) result = builtin(f, call, arguments);
     if (among(name, {Operation::kOperatorItemgetter, Operation::kOperatorAttrgetter}))
       result = make_getter(f, call, arguments);

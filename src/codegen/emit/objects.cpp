@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "codegen/emit/compared_forms.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/tables.h"
 #include "codegen/emit/times.h"
@@ -34,10 +35,11 @@ std::optional<FunctionIndex> find_member(const Program& program, int64_t number,
 // Emits `path` for each class or function that `value` may be of, and gives up on any other.
 Ref by_number(Flow& f, Ref value, llvm::function_ref<Ref(int64_t)> path) {
   if (value->spread) return path(value->spread->number);
+  if (value->constant.kind() == Kind::kObject) return path(value->constant.number());
   const TypeGraph::Node& node = f.types.node(value->type.node);
   const std::set<int64_t>& known = value->is(Tag::kFunction) ? node.functions : node.classes;
   const std::vector<int64_t> numbers(known.begin(), known.end());
-  const Wire actual = f.load_word(value->payload, offsetof(Object, number));
+  const Wire actual = emit_number_of(f, value);
   Join join(f);
   for (const int64_t number : numbers) {
     f.when(
@@ -85,6 +87,10 @@ Ref attribute_of_instance(Flow& f, const Instruction& instruction, Ref object, i
     const auto field = std::ranges::find(type.fields, name);
     return field == type.fields.end() ? class_constant()
                                       : item_at(f, object, field - type.fields.begin());
+  }
+  const std::span<const Value> given = object->constant.items();
+  for (size_t i = 0; !type.is_mutable() && i + 1 < given.size(); i += 2) {
+    if (given[i].text() == name) return f.literal(given[i + 1]);
   }
   const StaticType held = f.types.load(object->type.node, part_named(name));
   if (object->invariant && !type.constants.contains(name))
@@ -197,6 +203,10 @@ Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {
           return by_number(f, one, [&](int64_t number) {
             return attribute_of_instance(f, instruction, one, number);
           });
+        }
+        if (one->is(Tag::kDeque) && instruction.name == Operation::kMaxlen) {
+          const Wire most = f.load_word(one->payload, offsetof(Object, number));
+          return f.select(f.CreateICmpSLT(most, f.word(0)), f.none(), f.integer(most));
         }
         if (one->is(kDicts) && among(instruction.name, {Operation::kGet, Operation::kGetItem})) {
           return f.aggregate({Tag::kMethod, instruction.name == Operation::kGet ? 1 : 0}, {one});

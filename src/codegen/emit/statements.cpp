@@ -140,6 +140,9 @@ class FunctionEmitter {
       write(instruction.result, arguments[0]);
     } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
       write(instruction.result, emit_mapped(f_, arguments[0], arguments[1]));
+    } else if (consumer != nullptr && is_text_for_decimal(instruction, *consumer, arguments)) {
+      // The consumer copies a Decimal as it is.
+      write(instruction.result, emit_decimal_of_float(f_, instruction, arguments[0]));
     } else if (const Ref quotient = put_off_quotient(f_, code, liveness_, arguments)) {
       write(instruction.result, quotient);
     } else if (const Ref piece = emit_only_piece(f_, code, liveness_, arguments)) {
@@ -195,6 +198,16 @@ class FunctionEmitter {
     return std::ranges::any_of(run, [&](const Instruction& next) {
       return next.op == Op::kConcatenate && std::ranges::count(next.arguments, made) > 0;
     });
+  }
+
+  static bool is_text_for_decimal(const Instruction& made, const Instruction& consumer,
+                                  const Refs& arguments) {
+    const auto calls = [](const Instruction& step, std::initializer_list<Operation> names) {
+      return step.op == Op::kCallLibrary && among(step.name, names) && step.arguments.size() == 1 &&
+             step.keywords.empty();
+    };
+    return calls(made, {Operation::kStr, Operation::kRepr}) && arguments[0]->is(Tag::kFloat) &&
+           calls(consumer, {Operation::kDecimal});
   }
 
   // If the consumer takes every item, and any exception gives the record up, laziness cannot show.

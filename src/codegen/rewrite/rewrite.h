@@ -2,6 +2,8 @@
 // outside a kernel, so the other engine and the driver keep the program as it was.
 #pragma once
 
+#include <set>
+
 #include "machine/abi.h"
 
 namespace chunkwise::codegen {
@@ -17,7 +19,14 @@ struct RewrittenProgram {
   // They catch up on what the body has put off, and run before a kernel returns.
   std::vector<FunctionIndex> settlers;
   std::optional<Scout> scout;
+  std::map<VariableIndex, PartsPlan> parts;
 };
+
+// All but those that only the driver calls, to which nothing in the program refers.
+std::set<FunctionIndex> functions_of_pieces(const Program& program);
+
+// The parts of a small object, dict or list in the carry become variables. See parts.cpp.
+void take_carry_apart(RewrittenProgram& rewritten);
 
 // An empty container that one branch alone uses, as with `setdefault(key, [])`, is made there.
 void delay_empty_containers(Function& function);
@@ -29,6 +38,7 @@ inline RewrittenProgram rewrite(const Program& program) {
   RewrittenProgram rewritten{program};
   for (Function& function : rewritten.program.functions)
     delay_empty_containers(function);
+  take_carry_apart(rewritten);
   trim_windows_lazily(rewritten);
   return rewritten;
 }

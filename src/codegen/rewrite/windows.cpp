@@ -42,36 +42,6 @@ bool is_only(const Block& block, Op op, uint32_t index = 0) {
   return block.size() == 1 && block[0].op == op && block[0].index == index;
 }
 
-// All but those that only the driver calls, to which nothing in the program refers.
-std::set<FunctionIndex> functions_of_pieces(const Program& program) {
-  std::set<FunctionIndex> found = {program.body, program.finish.value_or(program.body)};
-  if (program.closing) found.insert(program.closing->function);
-  const auto note = [&](const Shape& shape) {
-    if (shape.kind == Kind::kFunction &&
-        static_cast<size_t>(shape.number) < program.functions.size()) {
-      found.insert(shape.number);
-    }
-    return false;
-  };
-  for (const Variable& variable : program.variables)
-    has_shape(variable.type, note);
-  for (const Class& type : program.classes) {
-    for (const auto& [name, function] : type.methods)
-      found.insert(function);
-    for (const auto& [name, function] : type.properties)
-      found.insert(function);
-    for (const auto& [name, value] : type.constants)
-      has_shape(type_of(value), note);
-  }
-  for (const Function& function : program.functions) {
-    for_each_instruction(function.body, [&](const Instruction& i) {
-      if (i.op == Op::kCallFunction || i.op == Op::kMakeFunction) found.insert(i.index);
-      has_shape(type_of(i.constant), note);
-    });
-  }
-  return found;
-}
-
 class WindowMatcher {
  public:
   WindowMatcher(const Program& program, const Block& block, size_t append)

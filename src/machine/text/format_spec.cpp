@@ -44,6 +44,20 @@ void append_padded(fmt::memory_buffer& out, std::string_view sign, std::string_v
   fill(room - before - between);
 }
 
+// Writes a number that is not negative with that many places, if it is the nearest double to such
+// a decimal of up to 15 digits. It is then too near to round to another, and no other of so few
+// digits has that double.
+bool append_exactly(fmt::memory_buffer& out, double number, size_t places) {
+  constexpr std::array kScales = {1e0, 1e1, 1e2, 1e3, 1e4};
+  if (places >= kScales.size() || !(number * kScales[places] < 1e15)) return false;
+  const auto digits = static_cast<int64_t>(std::rint(number * kScales[places]));
+  if (static_cast<double>(digits) / kScales[places] != number) return false;
+  std::array<char, kMaxPlainDecimalBytes> text{};
+  out.append(text.data(),
+             write_plain_decimal(decimal_word(digits, -static_cast<int>(places)), text.data()));
+  return true;
+}
+
 // Without its sign.
 bool append_digits(fmt::memory_buffer& out, Cell value, const FormatSpec& spec) {
   if (value.tag == Tag::kInt && spec.type != 'f' && spec.type != '%') {
@@ -59,7 +73,8 @@ bool append_digits(fmt::memory_buffer& out, Cell value, const FormatSpec& spec) 
   double number = value.tag == Tag::kInt ? static_cast<double>(value.word) : value.as_float();
   number = std::fabs(spec.type == '%' ? number * 100 : number);
   if (!(number < 1e30)) return false;
-  fmt::format_to(fmt::appender(out), "{:.{}f}", number, spec.precision.value_or(6));
+  if (const size_t places = spec.precision.value_or(6); !append_exactly(out, number, places))
+    fmt::format_to(fmt::appender(out), "{:.{}f}", number, places);
   if (spec.type == '%') out.push_back('%');
   return true;
 }
@@ -98,6 +113,8 @@ bool append_plain(fmt::memory_buffer& out, Cell value) {
     // In this range neither fmt nor Python uses an exponent.
     const double number = value.as_float();
     if (!(std::fabs(number) >= 1e-4 && std::fabs(number) < 1e15)) return false;
+    if (number > 0 && (append_exactly(out, number, 1) || append_exactly(out, number, 2)))
+      return true;
     fmt::format_to(std::back_inserter(out), "{}{}", number,
                    number == std::trunc(number) ? ".0" : "");
   } else if (value.tag == Tag::kDecimal && !is_object(value)) {

@@ -14,6 +14,7 @@
 #include "plan/route/sides.h"
 #include "plan/route/stages.h"
 #include "plan/route/unordered_folds.h"
+#include "plan/route/unread_columns.h"
 #include "plan/write/assemble.h"
 #include "transform/normalize/simplify.h"
 
@@ -98,6 +99,8 @@ class KeyedStage {
     simplify(loop_, state);
     const Inference inference(loop_);
     Staged staged = plan(inference, state, split_logging(loop_, inference, state, state));
+    // Without a reader, a stop would need the records that the cells have.
+    if (loop_.reader) staged.unread = unread_columns(loop_, inference, own_);
     if (!staged.plan || !wants_folds_ || route_.way != LogRoute::Way::kByKey) return staged;
     Staged folded = plan(inference, state, split_unordered(loop_, inference, state));
     if (!folded.plan || folded.plan->limited.empty()) return staged;

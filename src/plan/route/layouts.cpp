@@ -77,6 +77,7 @@ std::vector<Layouts::Origin> Layouts::origins_of(SinkIndex sink) const {
     if (step == nullptr) return origin;
     if (step->op == Op::kMove) return origin_of(step->arguments[0]);
     if (step->op == Op::kField) origin.field = step->index;
+    origin.is_record = step->op == Op::kRecord;
     if (step->op == Op::kMakeTuple) {
       std::ranges::transform(step->arguments, std::back_inserter(origin.items), origin_of);
     }
@@ -98,7 +99,7 @@ std::vector<Layouts::Origin> Layouts::origins_of(SinkIndex sink) const {
 
 // A field that an `earlier` argument has put in a column is not kept again.
 Packing Layouts::pack_once(Schema& schema, const Type& type, const Origin& origin,
-                           const FieldPackings& earlier, FieldPackings& own,
+                           const IndexSet& unread, const FieldPackings& earlier, FieldPackings& own,
                            std::vector<ColumnIndex>& spare) const {
   const auto known = origin.field ? earlier.find(*origin.field) : earlier.end();
   if (known != earlier.end() && !known->second.boxed && type_of(known->second, schema) == type &&
@@ -106,14 +107,32 @@ Packing Layouts::pack_once(Schema& schema, const Type& type, const Origin& origi
     return known->second;
   }
   Packing packing;
+  const Program& program = loop_.program;
+  if (origin.is_record && program.record_columns.size() <= kMostItemsInColumns &&
+      schema.columns.size() + program.record_columns.size() <= kMaxColumns / 2) {
+    packing.whole = Whole::record_of(program);
+    std::vector<ColumnIndex>& columns = packing.whole.columns;
+    std::erase_if(columns, [&](ColumnIndex column) { return unread.contains(column); });
+    if (columns.empty()) columns = {program.record_columns[0]};  // Or it would pass for a tuple.
+    for (const ColumnIndex column : columns) {
+      const auto same = earlier.find(column);
+      packing.items.push_back(
+          same != earlier.end() && same->second.column && !same->second.boxed
+              ? same->second
+              : add_packing(schema, type_of(Packing{column}, program.record_schema()), spare));
+    }
+    return packing;
+  }
   if (!origin.items.empty() && type.shapes.size() == 1 && type.shapes[0].kind == Kind::kTuple &&
       type.shapes[0].number == std::ssize(origin.items)) {
     for (size_t i = 0; i < origin.items.size(); ++i) {
       // One tuple's items are appended together, so they cannot share a column.
       const bool repeats =
           std::ranges::count(origin.items, origin.items[i]) > 1 || !origin.items[i].items.empty();
+      const bool has_record = std::ranges::any_of(origin.items, &Origin::is_record);
       packing.items.push_back(pack_once(schema, type.shapes[0].parts[i],
-                                        repeats ? Origin() : origin.items[i], earlier, own, spare));
+                                        repeats ? Origin() : origin.items[i], unread,
+                                        has_record ? FieldPackings() : earlier, own, spare));
     }
     return packing;
   }
@@ -219,7 +238,8 @@ void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
         continue;
       }
       if (i == call.key) output.group = {i, grouping, route.has_strays};
-      packing = pack_once(schema, type, origin_of(i), FieldPackings(fields), fields, spare);
+      packing =
+          pack_once(schema, type, origin_of(i), call.unread, FieldPackings(fields), fields, spare);
       if (packing->column.value_or(0) != 0)
         schema.columns[*packing->column].name = call.arguments[i].name;
     }
@@ -280,10 +300,12 @@ void Layouts::expect_no_none_keys(std::vector<Call>& calls) const {
   }
 }
 
-LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
+LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined,
+                         const IndexSet& unread) const {
   std::vector<Call> calls = calls_;
   for (size_t i = 0; i < calls.size(); ++i) {
     calls[i].key = route.keys[i];
+    calls[i].unread = unread;
   }
   for (const VariableIndex variable : route.cells) {
     if (auto base = base_of(variable)) calls.push_back(std::move(*base));

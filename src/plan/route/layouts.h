@@ -23,7 +23,9 @@ class Layouts {
   // `items` are the appended arguments, by the log's sinks.
   LogRoute as_list(const std::vector<uint32_t>& items) const;
   // `route` has its keys and cells. With `joined`, the rows are grouped as that side is.
-  LogRoute by_key(LogRoute route, std::optional<Grouping> joined) const;
+  // Its records leave out their `unread` columns.
+  LogRoute by_key(LogRoute route, std::optional<Grouping> joined,
+                  const IndexSet& unread = {}) const;
   LogRoute as_entries() const;
   // For one sink whose calls are a key, each with a group of its own, and a value. None unless the
   // key is the source's whole key, and the value is immutable.
@@ -34,6 +36,7 @@ class Layouts {
   struct Origin {
     std::optional<ColumnIndex> field;
     std::vector<Origin> items;
+    bool is_record = false;  // The whole of it.
 
     bool operator==(const Origin&) const = default;
   };
@@ -48,10 +51,11 @@ class Layouts {
     std::vector<uint32_t> unused;
     std::vector<uint32_t> values;  // As in a CallSighting; empty if there is none.
     std::vector<Origin> origins;   // It may stop short.
+    IndexSet unread;               // Columns of its records.
   };
 
   std::vector<Origin> origins_of(SinkIndex sink) const;
-  Packing pack_once(Schema& schema, const Type& type, const Origin& origin,
+  Packing pack_once(Schema& schema, const Type& type, const Origin& origin, const IndexSet& unread,
                     const FieldPackings& earlier, FieldPackings& own,
                     std::vector<ColumnIndex>& spare) const;
   std::optional<Call> base_of(VariableIndex variable) const;

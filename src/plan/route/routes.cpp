@@ -242,6 +242,7 @@ class Router {
     while (wish.cells.contains(variable)) {
       LogRoute route = layouts_.by_key(wish, std::nullopt);
       Staged staged = try_stage(basis_, log_, route, Purpose::kTrial);
+      if (!staged.unread.empty()) route = layouts_.by_key(wish, std::nullopt, staged.unread);
       if (staged.plan) return Choice{std::move(route), std::move(staged.plan)};
       if (!staged.refused.intersects(wish.cells)) break;
       wish.cells = wish.cells - staged.refused;

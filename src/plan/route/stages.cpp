@@ -5,6 +5,7 @@
 
 #include "plan/classify/cell_writer.h"
 #include "plan/route/sides.h"
+#include "plan/route/unread_columns.h"
 #include "plan/write/assemble.h"
 
 namespace chunkwise {
@@ -69,10 +70,24 @@ class ReplayWriter {
 
   Loop write() {
     write_from(0);
+    if (loop_.reader) fill_unread_columns();
     return std::move(loop_);
   }
 
  private:
+  void fill_unread_columns() {
+    rewrite(loop_.body(), loop_.body().body, [&](Instruction& make, Builder& out) {
+      for (const ColumnIndex index : earlier_.record_columns) {
+        const Column& column = earlier_.record_schema().columns[index];
+        if (make.op != Op::kMakeRecord || std::ranges::count(make.keywords, column.name) > 0)
+          continue;
+        make.keywords.push_back(column.name);
+        make.arguments.push_back(out.constant(blank_of(column)));
+      }
+      return false;
+    });
+  }
+
   void write_from(size_t index) {
     const size_t calls = route_.outputs.size();
     const Output& output =

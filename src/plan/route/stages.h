@@ -18,6 +18,7 @@ IndexSet add_logs(Split& split, Basis basis, Plan& plan);
 struct Staged {
   std::optional<Plan> plan;
   IndexSet refused;
+  IndexSet unread;  // As in unread_columns.h.
 };
 
 // A trial only shows that a route is open. kKeepingAll is as plan_stage's `keeps_all`.

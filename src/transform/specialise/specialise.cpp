@@ -126,14 +126,18 @@ std::vector<Value> columns_named(const Loop& loop) {
   return names;
 }
 
+void promote_own_variables(Loop& loop) {
+  keep_for_exits(loop);
+  promote_privates(loop, own_variables(loop));
+}
+
 std::optional<Specialised> specialise(const Loop& original) {
   if (!has_instruction(original, may_be_specialised) && !picks_from_tuple(original.body()))
     return std::nullopt;
   // It takes each comparison to give a bool.
   if (meets_package_values(original)) return std::nullopt;
   Loop loop = original;
-  keep_for_exits(loop);
-  promote_privates(loop, own_variables(loop));
+  promote_own_variables(loop);
   Subject subject(loop);
   for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
     Specialiser specialiser(subject);

@@ -13,6 +13,9 @@ struct Specialised {
   IndexSet fixed;  // The variables that it was specialised on, and may no longer load.
 };
 
+// Those that each record assigns before it reads them become registers.
+void promote_own_variables(Loop& loop);
+
 // None if nothing would be gained.
 std::optional<Specialised> specialise(const Loop& loop);
 
