@@ -271,7 +271,9 @@ void prepare_driver() {
 void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes) {
   HeldRemote::driver_memory = std::max(memory_bytes, page_bytes);
   HeldRemote::always_sent_bytes = page_bytes > 0 ? memory_bytes : 0;
+  constexpr uint64_t kBytesOfEntry = 2048;
   Holding::threshold = entries;
+  Holding::most_taken = memory_bytes / kBytesOfEntry;
   arm_memory_alarm(memory_bytes);
 }
 

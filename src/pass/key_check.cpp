@@ -62,7 +62,7 @@ class KeyCheck {
     Interpreter interpreter(finder, context_.definitions, variables);
     const Rounds rounds(finder, plans_.finder.values, Caution::kNone, narrowing_, job_, interpreter,
                         context_.definitions, context_.receipt);
-    const auto flight = Pilot(rounds, *context_.holding.known).fly_over_all();
+    const auto flight = Pilot(rounds, context_.holding.known->sample).fly_over_all();
     // Nothing is known of a loop that only CPython can run.
     if (!flight) return true;
     const CallTable& pairs = flight->calls[LocalKeys::kPairs];

@@ -18,9 +18,12 @@ std::span<const ColumnBatch> Sample::parts(TableLink& table, std::span<const Col
   if (columns_.size() == known) return parts_;
   parts_.clear();
   const std::vector<ColumnIndex> wanted(columns_.begin(), columns_.end());
-  RecordBatch all = table.read_page(sample_request(wanted, kSampledRecords)).records;
-  if (all.size == 0 && insists_)
-    all = table.read_page({KeySet::all(), wanted, kFirstRecords}).records;
+  RecordBatch all;
+  if (!keys_) all = table.read_page(sample_request(wanted, kSampledRecords)).records;
+  if (all.size == 0 && insists_) {
+    const KeySet keys = keys_.value_or(KeySet::all());
+    all = table.read_page({keys, wanted, kFirstRecords, false, {}, bounds_}).records;
+  }
   if (all.size < kParts) return {};
   for (size_t i = 0; i < kParts; ++i) {
     records_[i] = all.select(row_range(i * all.size / kParts, (i + 1) * all.size / kParts));

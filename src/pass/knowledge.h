@@ -16,6 +16,11 @@ class Sample {
  public:
   static constexpr size_t kParts = 4;
 
+  Sample() = default;
+  // Of the first records that a narrowed loop reads, which are a step.
+  Sample(KeySet keys, std::vector<ColumnBounds> bounds)
+      : insists_(true), keys_(std::move(keys)), bounds_(std::move(bounds)) {}
+
   // Either kParts, of about one size and with at least these columns, or none. Each is mostly a
   // stretch of neighbouring records. They are valid until the next call.
   std::span<const ColumnBatch> parts(TableLink& table, std::span<const ColumnIndex> columns);
@@ -24,6 +29,8 @@ class Sample {
 
  private:
   bool insists_ = false;
+  std::optional<KeySet> keys_;
+  std::vector<ColumnBounds> bounds_;
   std::set<ColumnIndex> columns_;
   std::array<RecordBatch, kParts> records_;
   std::vector<ColumnBatch> parts_;

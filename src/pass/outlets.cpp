@@ -9,6 +9,7 @@
 #include "pass/asked_summaries.h"
 #include "pass/consumer.h"
 #include "pass/pilot.h"
+#include "plan/choice.h"
 #include "plan/route/row_folds.h"
 #include "program/compare.h"
 #include "runtime/group_index.h"
@@ -51,6 +52,13 @@ constexpr SizeCap kThresholdsWorthAPilot{512};
 
 bool has_sink(const Log& log, SinkIndex sink) {
   return std::ranges::count(log.sinks, sink) != 0;
+}
+
+// As a dict comprehension does, whose keys seldom repeat.
+bool only_assigns_entries(const Program& program, const Log& log) {
+  return std::ranges::all_of(log.sinks, [&](SinkIndex sink) {
+    return program.sinks[sink].fold == Fold::kLast && program.sinks[sink].keys == 1;
+  });
 }
 
 bool has_parts(const std::optional<Packing>& packing) {
@@ -96,8 +104,9 @@ Program with_calls(Program program, std::span<const SinkIndex> sinks, bool of_ot
   return program;
 }
 
-uint64_t most_rows_of(const Log& log) {
-  return Holding::threshold / (log.is_folded ? 1 : kCostOfLoggedCall);
+uint64_t most_rows_of(const Log& log, const LogRoute* route) {
+  const bool only_appends = route != nullptr && route->way == LogRoute::Way::kHeld;
+  return Holding::threshold / (log.is_folded || only_appends ? 1 : kCostOfLoggedCall);
 }
 
 std::vector<WrittenRun> copy_rows(const Program& program, const Output& output, TableLink& table,
@@ -123,10 +132,13 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
     Outlet& outlet = outlets_.emplace_back(Outlet{.log = &log, .is_forced = log.must_stay});
     outlet.leaders = log.leaders;
     outlet.leaders.guess_from = std::min(kGroupsWorthAGuess, Holding::threshold / kExpectedPieces);
-    outlet.is_forced |= log.has_call_per_row && log.leaders.count == 0 && id_of(source) &&
-                        source.rough_size() > most_rows_of(log);
+    const bool reads_many = id_of(source) && source.rough_size() > most_rows_of(log);
+    outlet.is_forced |= reads_many && log.has_call_per_row && log.leaders.count == 0;
     // A stage that follows an exchange is dear to run twice, and has no folds to spoil.
-    if (outlet.is_forced || plan.stride != 0 || is_of_hot_key(log)) find_route(outlet);
+    if (outlet.is_forced || plan.stride != 0 || is_of_hot_key(log) ||
+        (reads_many && only_assigns_entries(plan.program, log))) {
+      find_route(outlet);
+    }
   }
   if (outlets_.empty()) return;
   const auto& known = context.holding.known->large_logs;
@@ -156,7 +168,7 @@ void Outlets::foresee(const Rounds& rounds) {
       std::ranges::none_of(rounds.arguments().inputs.sinks, is_open) || !CW_OPTIMISE("pilots")) {
     return;
   }
-  Misfit misfit = Pilot(rounds, *context_.holding.known).foresee();
+  Misfit misfit = Pilot(rounds, context_.holding.known->sample).foresee();
   context_.holding.known->large_logs.try_emplace(encode(plan_.program));
   if (misfit.sightings.empty()) return;
   CW_PROBE("a pilot foresaw a large log");
@@ -254,10 +266,6 @@ Program Outlets::program() const {
   return program;
 }
 
-bool Outlets::writes_rows() const {
-  return std::ranges::any_of(outlets_, [](const Outlet& each) { return each.route.has_value(); });
-}
-
 // Where a large share of the records would go to one place, the state had better move instead.
 void Outlets::consider_relay(const LogRoute& route) const {
   uint64_t keys = 0;
@@ -299,9 +307,10 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records) const {
   }
   ask_for_summaries(plan_.program, options);
   for (const Outlet& outlet : outlets_) {
+    const uint64_t most = most_rows_of(*outlet.log, outlet.route ? &*outlet.route : nullptr);
     for (const SinkIndex sink : outlet.log->sinks) {
       if (!outlet.is_limited) break;
-      const uint64_t most = options[sink].most_rows = most_rows_of(*outlet.log);
+      options[sink].most_rows = most;
       if (outlet.route || outlet.leaders.count > 0) continue;
       options[sink].all_records = records;
       if (outlet.log->grows_steadily && records > 0) {
@@ -319,9 +328,28 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records) const {
       options[sink].ordered = true;
     }
     for (Output output : outlet.route->outputs) {
-      if (!outlet.is_forced) output.least_rows = most_rows_of(*outlet.log) / kExpectedPieces;
+      if (!outlet.is_forced) output.least_rows = most / kExpectedPieces;
       output.keeps_ends &= !(has_whole_keys_ && outlet.log->has_entries);
       arguments.outputs.push_back(std::move(output));
+    }
+  }
+}
+
+void Outlets::allow_more(RoundArguments& arguments) const {
+  // Another large log would share that one's steps.
+  const auto is_regrouped = [](const Outlet& outlet) {
+    return outlet.is_forced && outlet.route && outlet.route->way == LogRoute::Way::kByKey;
+  };
+  if (outlets_.empty() || Holding::threshold == 0 || std::ranges::any_of(outlets_, is_regrouped))
+    return;
+  const double factor = excess_worth_taking(context_.holding.job->rough_size(), Holding::threshold,
+                                            Holding::most_taken);
+  for (const Outlet& outlet : outlets_) {
+    if (!outlet.is_limited || outlet.leaders.count > 0) continue;
+    for (const SinkIndex sink : outlet.log->sinks) {
+      SinkOptions& options = arguments.inputs.sinks[sink];
+      options.most_rows = static_cast<uint64_t>(factor * double(options.most_rows));
+      options.most_per_record *= factor;
     }
   }
 }
@@ -347,15 +375,16 @@ void Outlets::adapt(const Misfit& misfit) {
       throw PassFailed{PassFailed::Remedy::kWithdrawn};
   }
   if (++adaptations_ > kMaxAdaptations) throw CannotRegroup{"its values keep changing their types"};
-  learn(misfit);
-  context_.holding.known->large_logs[encode(plan_.program)] = seen_;
   context_.holding.job->scratch()->drop_runs();
+  learn(misfit);
 }
 
 void Outlets::learn(const Misfit& misfit) {
   for (const CallSighting& sighting : misfit.sightings) {
     seen_.add(sighting);
   }
+  // Before a route is chosen, since that may end this try.
+  if (!misfit.sightings.empty()) context_.holding.known->large_logs[encode(plan_.program)] = seen_;
   part_siblings();
   for (Outlet& outlet : outlets_) {
     const auto is_own = [&](const CallSighting& seen) { return has_sink(*outlet.log, seen.sink); };

@@ -53,7 +53,7 @@ struct GatheredLog {
 Program with_calls(Program program, std::span<const SinkIndex> sinks, bool of_others);
 
 // The most calls of a log that go to the driver.
-uint64_t most_rows_of(const Log& log);
+uint64_t most_rows_of(const Log& log, const LogRoute* route = nullptr);
 
 class Outlets {
  public:
@@ -62,12 +62,13 @@ class Outlets {
 
   // The plan's, with folds that keep enough for any later stage.
   Program program() const;
-  bool writes_rows() const;
   bool may_carry_otherwise() const;  // If the pass asks for another Carrying.
   // The rounds will read about this many `records`, or else that is zero.
   void configure(RoundArguments& arguments, uint64_t records) const;
   // Throws the Misfit that the rounds would meet, if a pilot is sure of it.
   void foresee(const Rounds& rounds);
+  // For rounds that are sure to be run: a log that is a little too large is worth finishing.
+  void allow_more(RoundArguments& arguments) const;
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
   std::vector<LargeLog> large_logs() const;

@@ -102,8 +102,8 @@ struct Pilot::Engines {
   std::unique_ptr<Engine> native;
 };
 
-Pilot::Pilot(const Rounds& rounds, Knowledge& knowledge)
-    : rounds_(rounds), parts_(knowledge.sample.parts(rounds.table(), rounds.program().columns())) {
+Pilot::Pilot(const Rounds& rounds, Sample& sample)
+    : rounds_(rounds), parts_(sample.parts(rounds.table(), rounds.program().columns())) {
   if (parts_.empty()) return;
   Bytes program = encode(rounds.program());
   // In the form that its round will need too.
@@ -115,10 +115,10 @@ Pilot::Pilot(const Rounds& rounds, Knowledge& knowledge)
 Pilot::~Pilot() = default;
 
 std::optional<Pilot::Flight> Pilot::fly_over_all() {
-  return fly(parts_);
+  return fly(parts_, rounds_.entry());
 }
 
-std::optional<Pilot::Flight> Pilot::fly(std::span<const ColumnBatch> parts) try {
+std::optional<Pilot::Flight> Pilot::fly(std::span<const ColumnBatch> parts, std::span<const Value> carry) try {
   Engine* const engine = engines_ ? engines_->native.get() : nullptr;
   // Gives the records that it has run, and whether the engine could not run the next.
   const auto run = [&](uint64_t most) {
@@ -139,21 +139,36 @@ std::optional<Pilot::Flight> Pilot::fly(std::span<const ColumnBatch> parts) try 
     }
     return std::pair(records, false);
   };
-  if (engine == nullptr || !engine->start(rounds_.entry())) return std::nullopt;
+  if (engine == nullptr || !engine->start(carry)) return std::nullopt;
   const auto [records, is_blocked] = run(UINT64_MAX);
-  if (is_blocked && (!engine->start(rounds_.entry()) || run(records).second)) return std::nullopt;
+  if (is_blocked && (!engine->start(carry) || run(records).second)) return std::nullopt;
   std::optional<Stretch> stretch = engine->take();
   if (!stretch) return std::nullopt;
-  return Flight{std::move(stretch->calls), records};
+  return Flight{std::move(stretch->calls), std::move(stretch->carry), records};
 } catch (const FoldFailed&) {
   return std::nullopt;
+}
+
+// Two parts give the state its shape, and then the first is run from two starts.
+bool Pilot::never_forgets(uint64_t values) {
+  if (!engines_) return false;
+  std::vector<Flight> flights = {{.carry = rounds_.entry()}};
+  for (const size_t part : {0, 1, 0, 0}) {
+    std::optional<Flight> flight = fly(parts_.subspan(part, 1), flights.back().carry);
+    if (!flight) return false;
+    if (values_in(flight->carry) > values) throw CarryGrew();
+    flights.push_back(std::move(*flight));
+  }
+  const auto carry = [&](size_t flight) { return Value::tuple(flights[flight].carry); };
+  const std::array<CarrySample, 2> samples = {{{carry(2), carry(3)}, {carry(3), carry(4)}}};
+  return flights[3].records == flights[4].records && defies_forecasts(samples);
 }
 
 Misfit Pilot::foresee() try {
   if (!engines_) return {};
   std::vector<Flight> flights;
   for (const ColumnBatch& part : parts_) {
-    std::optional<Flight> flight = fly({&part, 1});
+    std::optional<Flight> flight = fly({&part, 1}, rounds_.entry());
     if (!flight) return {};
     flights.push_back(std::move(*flight));
   }

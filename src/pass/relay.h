@@ -10,8 +10,7 @@ namespace chunkwise {
 // For the first piece of a relay.
 Leg first_leg();
 
-// Whether a guess of the carry is useless, to judge by the table's first records. Throws as a run
-// of `rounds` does.
-bool needs_relay(Rounds& rounds);
+// Whether a pilot finds a guess of the carry to be useless. Throws CarryGrew.
+bool needs_relay(const Rounds& rounds, Knowledge& known);
 
 }  // namespace chunkwise

@@ -159,8 +159,9 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outl
     if (outlets.may_carry_otherwise() || is_relayed) rounds.leg = first_leg();
     try {
       const bool is_on_trial = is_relayed && context_.carrying != Carrying::kAll;
-      if (is_on_trial && !needs_relay(rounds)) throw PassFailed{PassFailed::Remedy::kCarry};
+      if (is_on_trial && !needs_relay(rounds, *context_.holding.known)) throw PassFailed{PassFailed::Remedy::kCarry};
       if (reads_rest && !is_relayed) outlets.foresee(rounds);
+      outlets.allow_more(rounds.arguments());
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && plan_.program.closing)
         throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};

@@ -26,6 +26,7 @@ constexpr double kTrip = 500'000;
 constexpr double kSoughtKey = 1'000;
 constexpr double kListedKey = 4'000;  // For a scan, with its entry.
 constexpr double kFetchedItem = 200;
+constexpr double kReplayedEntry = 1'000;  // And then read by the job's own code.
 // While the driver works alone, its job could have had one node in this many.
 constexpr double kJobsInFlight = 8;
 
@@ -114,6 +115,13 @@ std::string compare(const Option& taken, const Option& rejected) {
   };
   return fmt::format("is {}, at an estimated {} of all processors; {}, it would take {}",
                      taken.what, time(taken.price), rejected.what, time(rejected.price));
+}
+
+double excess_worth_taking(uint64_t records, uint64_t hold_above, uint64_t most) {
+  // What is left to the driver must not grow with the table.
+  constexpr double kMostExcess = 8;
+  const double entries = std::min(double(records) * kScannedRecord / kReplayedEntry, double(most));
+  return std::clamp(entries / double(hold_above), 1.0, kMostExcess);
 }
 
 bool is_worth_another_scan(const Estimate& list) {

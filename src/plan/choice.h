@@ -62,6 +62,11 @@ Choice choose_for_sweep(const Estimate& recipe, int later_uses, double spent);
 double cost_of_regrouping_uses(double uses);
 double cost_of_checking_keys(uint64_t records, double uses, double keys);
 
+// By what factor a log may pass `hold_above` before its round over so many `records` is given up.
+// Replaying the rest costs less than another scan, and spares the steps of a regrouping. The driver
+// has room for `most` entries.
+double excess_worth_taking(uint64_t records, uint64_t hold_above, uint64_t most);
+
 // Whether a list is worth leaving out of a pass that must run all the same.
 bool is_worth_another_scan(const Estimate& list);
 // Whether to scan the recipe's table just to learn which keys a pass over it will look up.

@@ -70,10 +70,9 @@ struct Checkpoint {
 struct Leg {
   uint64_t first_link = 0;  // The records after which it first measures the carry.
   uint64_t records = 0;
-  uint64_t values = 0;    // In the carry.
-  bool is_total = false;  // The `records` are for all the pieces together.
+  uint64_t values = 0;  // In the carry.
 
-  CW_FIELDS(first_link, records, values, is_total)
+  CW_FIELDS(first_link, records, values)
 };
 
 struct Seed {

@@ -81,7 +81,6 @@ class PieceRunner {
     Seed next = seed_;
     next.carry = sealed_.values();
     next.windows = sealed_.windows();
-    if (next.leg && next.leg->is_total) next.leg->records = leg_left_;
     if (next.leg) next.leg->first_link = next.leg->records;
     return encode(next);
   }
@@ -178,12 +177,11 @@ class PieceRunner {
 
   void run_leg(const Leg& leg) {
     constexpr uint64_t kLinkGrowth = 2;
-    uint64_t& left = leg_left_ = leg.records;
+    uint64_t left = leg.records;
     for (uint64_t length = leg.first_link; !done() && !ends_relay_; length *= kLinkGrowth) {
       run_section(piece_.interval.end, std::min(length, left));
       left -= links_.back().records;
-      ends_relay_ =
-          (left == 0 && (leg.is_total || !done())) || values_in(sealed_.values()) > leg.values;
+      ends_relay_ = (left == 0 && !done()) || values_in(sealed_.values()) > leg.values;
     }
   }
 
@@ -481,7 +479,6 @@ class PieceRunner {
   bool stopped_ = false;
   bool rejoined_ = false;
   bool ends_relay_ = false;
-  uint64_t leg_left_ = 0;
   uint64_t page_calls_ = 0;
   bool is_page_full_ = false;
   bool python_next_ = false;

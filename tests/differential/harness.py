@@ -122,7 +122,7 @@ def parameters_source(parameters):
     return "{" + ", ".join(f"{k!r}: {to_source(v)}" for k, v in parameters.items()) + "}"
 
 
-_usual = dict(cap=USUAL_CAPS, without=SWITCHED_OFF)
+_usual = dict(cap=USUAL_CAPS, without=SWITCHED_OFF, most_taken=0)
 
 
 @contextlib.contextmanager
@@ -132,6 +132,7 @@ def varied(seed):
     share = r.choice([0, 0.02, 0.1, 0.5])
     without = [name for name in optimisations() if r.random() < share]
     _usual.update(cap=r.choice([1, 5, 40, USUAL_CAPS]), without=SWITCHED_OFF + without)
+    _usual.update(most_taken=r.choice([0, NEVER_HELD]))
     try:
         yield
     except AssertionError as error:

@@ -81,6 +81,7 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
   // So that small tables have deferred lists too.
   JobTable::longest_built_list = 3 * request["piece_records"].cast<size_t>();
   Holding::threshold = request["threshold"].cast<uint64_t>();
+  Holding::most_taken = request["most_taken"].cast<uint64_t>();
   SizeCap::ceiling = request["cap"].cast<uint64_t>();
   if (switch_off_only(request["without"].cast<std::vector<std::string>>())) {
     forget_plans();

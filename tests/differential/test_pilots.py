@@ -32,7 +32,7 @@ def probes_of(body, **options):
     before = harness.split("def job(txns): pass").probes
     with harness.job_module() as module:
         expected = harness.reference(module, source, TABLE, "job", {})
-        run = harness.split(source, TABLE, piece_records=1500, **OPTIONS, **options)
+        run = harness.split(source, TABLE, piece_records=1500, **OPTIONS | options)
         assert harness.answer_of(run) == expected
     return {name: count - before.get(name, 0) for name, count in run.probes.items()}
 
@@ -71,6 +71,59 @@ def test_small_state_is_not_taken_for_large(value):
 def test_state_that_the_sample_lacks_is_found_by_the_round():
     probes = probes_of("return sorted({t.ts for t in txns if t.ts > 7000})[:5]")
     assert not probes.get("a pilot foresaw a large log") and probes["a log did not fit"]
+
+
+@pytest.mark.parametrize(
+    "members, threshold, most_taken, is_finished",
+    [(30, 10, 1000, True), (40, 10, 1000, False), (30, 10, 20, False), (30, 3, 1000, False)],
+)
+def test_a_round_that_makes_a_little_too_much_is_finished(
+    members, threshold, most_taken, is_finished
+):
+    """A scan of the table costs what 36 entries do in the driver."""
+    body = f"return sorted({{t.ts for t in txns if t.ts >= {12_000 - members}}})[:5]"
+    probes = probes_of(body, threshold=threshold, most_taken=most_taken)
+    assert (probes["a round was run"] == 1) == is_finished
+
+
+def test_a_short_list_that_follows_a_regrouping_is_not_gathered():
+    body = """
+        last, found = {}, []
+        for t in txns:
+            if t.ts - last.get(t.payee, -99) < 4:
+                found.append(t.ts)
+            last[t.payee] = t.ts
+        return found"""
+    assert probes_of(body)["gathered a scratch table"] == 1
+
+
+def test_a_dict_that_is_made_from_a_held_list_has_no_void_round():
+    body = """
+        ranked = sorted(t.payee * 7 for t in txns)
+        place = {payee: i for i, payee in enumerate(ranked)}
+        return place[ranked[5]], len(place)"""
+    assert probes_of(body)["a log did not fit"] == probes_of(body)["a pilot foresaw a large log"]
+
+
+SMOOTHED = """
+    n, mean = Counter(), defaultdict(float)
+    for t in txns:
+        if %s:
+            n[t.day %% 3] += 1
+            mean[t.day %% 3] += %s
+    return mean"""
+
+
+@pytest.mark.parametrize("test, pages", [("True", 0), ("100 < t.k < 1400", 1)])
+def test_a_relay_is_tried_by_a_pilot(test, pages):
+    probes = probes_of(SMOOTHED % (test, "(t.x - mean[t.day % 3]) / n[t.day % 3]"))
+    assert probes["optimisation.relayed_state"] and probes.get("a page was read", 0) == pages
+    assert probes["a round was run"] == 1 + pages
+
+
+def test_a_log_is_found_too_large_only_once_although_its_relay_is_refused():
+    probes = probes_of(SMOOTHED % ("True", "t.x - mean[t.day % 3] / 2"))
+    assert probes["optimisation.relayed_state"] and probes["a log did not fit"] == 1
 
 
 @pytest.mark.parametrize("step", ["1 // (t.ts - 2000)", "print(t.ts) if t.ts == 5 else 0"])

@@ -71,6 +71,8 @@ struct LargeLog {
 struct Holding {
   // State with more entries than this stays in the cluster if it can.
   static inline uint64_t threshold = 200'000;
+  // The driver has the memory for this many, if a round that has begun turns out to make them.
+  static inline uint64_t most_taken = 0;
 
   // The link to the job's own table. Without one, or without its scratch space, nothing is held.
   TableLink* job = nullptr;

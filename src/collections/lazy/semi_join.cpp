@@ -64,6 +64,7 @@ py::object find_keys(const StreamContext& context, LiveLoop& loop, const KeySet&
     variables.push_back(to_python(facts.value, loop.definitions));
   }
   const Scoped limit(Holding::threshold, search.most_keys);
+  const Scoped no_more(Holding::most_taken, search.most_keys);
   const Holding holding{.job = &context.table,
                         .known = &context.known,
                         .review = [](auto /*logs*/) { return false; },
