@@ -276,6 +276,7 @@ Task<ChosenPlacement> choose_placement(Router& router, const Step& step,
       take_place_of(like->placement, table);
     } else {
       spread(co_await sample_of(router, step, request, table.nodes.size()));
+      chosen.was_sampled = true;
       if (precedents.size() == kMostPrecedents) precedents.erase(precedents.begin());
       precedents.push_back({table, rows_of(request), request.beside});
     }

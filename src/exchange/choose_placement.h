@@ -30,6 +30,7 @@ struct NodeShare {
 struct ChosenPlacement {
   Placement placement;      // No node has been sent any rows yet.
   std::vector<bool> stays;  // By run.
+  bool was_sampled = false;
 };
 
 // `others` are tables of the job that the new one may lie beside, the best first.

@@ -223,8 +223,9 @@ Task<Placement> Space::make_table(ScratchTable& table, const GatherRequest& requ
   const std::vector<Neighbour> others = neighbours_of(request);
   NodeShare share = share_for(store_.options_);
   share.wanted = once_avoided_;
-  auto [placement, stays] =
+  auto [placement, stays, was_sampled] =
       co_await choose_placement(router_, step, request, others, precedents_, std::move(share));
+  waits_ += was_sampled ? 1 : 0;
   placement.blocking = blocking_for(request, placement.nodes.size());
   for (size_t i = 0; i < placement.nodes.size(); ++i) {
     placement.unsorted[placement.nodes[i]].keys.push_back(placement.interval(i));
@@ -271,6 +272,7 @@ Blocking Space::blocking_for(const GatherRequest& request, uint64_t owners) cons
 Task<uint64_t> Space::shuffle(const Step& step, Placement& table, std::map<NodeId, Input> inputs,
                               const RowFolds& folds) {
   if (inputs.empty()) co_return 0;
+  ++waits_;
   uint64_t folded = 0;
   uint64_t missing = 0;
   for (Input& input : std::views::values(inputs)) {
@@ -341,6 +343,7 @@ Task<> Space::prepare(Source source, bool for_round) {
     }
   }
   if (calls.empty()) co_return;
+  if (calls.size() > 1 || calls.front().to != view_.self()) ++waits_;
   co_await router_.call_all(std::move(calls));
   for (const auto& [id, node] : asked) {
     if (tables_.contains(id)) tables_.at(id).placement.unsorted.erase(node);

@@ -31,6 +31,8 @@ class Space {
   // A node sorts its rows of a table when a round first reads there. This has the others sort: all
   // of them, unless a round on `source` comes next. Throws kScratchLost.
   Task<> prepare(Source source, bool for_round);
+  // How often it has waited for other nodes to sample, shuffle or sort.
+  uint64_t waits() const { return waits_; }
   // These nodes have run pieces of `source`.
   void note_readers(const Source& source, std::span<const uint32_t> nodes);
 
@@ -86,6 +88,7 @@ class Space {
   Time started_ = store_.env_.now();
   ScratchId last_table_;
   uint64_t moves_ = 0;
+  uint64_t waits_ = 0;
   std::set<NodeId> once_avoided_;
   std::map<ScratchId, Table> tables_;
   std::vector<Precedent> precedents_;

@@ -13,11 +13,6 @@ constexpr SizeCap kMostRowsOfSummaries{2048};
 
 }  // namespace
 
-bool is_summarised(const Program& program, const Log& log) {
-  return std::ranges::any_of(
-      log.sinks, [&](SinkIndex sink) { return program.sinks[sink].fold == Fold::kSummary; });
-}
-
 void ask_for_summaries(const Program& program, std::span<SinkOptions> options) {
   const SummaryRequest* const request = running() != nullptr ? running()->summary_request : nullptr;
   for (SinkIndex sink = 0; request != nullptr && sink < options.size(); ++sink) {

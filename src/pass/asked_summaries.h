@@ -8,10 +8,7 @@
 
 namespace chunkwise {
 
-// Such a log never leaves the pieces as rows.
-bool is_summarised(const Program& program, const Log& log);
-
-// Gives those sinks the running job's request, and a limit on their size.
+// Gives them the running job's request, and a limit on their size.
 void ask_for_summaries(const Program& program, std::span<SinkOptions> options);
 
 }  // namespace chunkwise

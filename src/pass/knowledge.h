@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/round.h"
-#include "runtime/outputs.h"
+#include "plan/planner.h"
 
 namespace chunkwise {
 
@@ -39,9 +39,9 @@ class Sample {
 struct Knowledge {
   // These are guesses. A wrong one costs only time.
   Sample sample;
-  std::map<Bytes, Misfit> large_logs;                 // By program.
-  std::set<Bytes> outgrown_folds;                     // The programs that needed their fallbacks.
-  std::map<std::string, CallSighting> keys_of_sinks;  // By their names.
+  std::map<Bytes, Misfit> large_logs;  // By program.
+  std::set<Bytes> outgrown_folds;      // The programs that needed their fallbacks.
+  SinksSeen sinks;
 
   // A pass has proved that no other keys are shared (key_check.h). By all that it depended on.
   std::map<Bytes, std::vector<Value>> shared_keys;

@@ -1,21 +1,15 @@
-// Decides which of a plan's logs leave the pieces as rows, and gathers those into scratch tables.
+// Has a plan's logs leave the pieces as the planner says, and gathers their rows into scratch
+// tables.
 //
 // A log goes to the driver unless a pilot foresees that it is too large, or it proves so. Its
 // columns are guessed, and widened when a call does not fit. Either way the pieces report a Misfit,
-// and the rounds are run again. Large logs with like keys share one table, and so one stage.
+// and the planner is asked again.
 #pragma once
 
-#include <list>
-
 #include "pass/rounds.h"
-#include "plan/route/routes.h"
+#include "plan/planner.h"
 
 namespace chunkwise {
-
-// The loop must be run without keeping anything in the cluster.
-struct CannotRegroup {
-  std::string reason;
-};
 
 // What all the stages of one pass share.
 struct PassContext {
@@ -31,7 +25,7 @@ struct PassContext {
   std::optional<Carrying> carrying;
   // Calls that are to follow all the rows of the first stage (heavy_hitters.h).
   std::map<SinkIndex, CallTable> totals;
-  std::list<Log> joint_logs;              // That its stages refer to.
+  std::vector<std::shared_ptr<const Log>> joint_logs;  // That its stages refer to.
   std::map<VariableIndex, Value> copies;  // The encodings of held variables, once one is needed.
   // For its PassResult, as is what the stages put in Holding::variables.
   std::map<VariableIndex, py::object> open_items;
@@ -52,26 +46,24 @@ struct GatheredLog {
 // The same program with the calls of these sinks alone, or of all others.
 Program with_calls(Program program, std::span<const SinkIndex> sinks, bool of_others);
 
-// The most calls of a log that go to the driver.
-uint64_t most_rows_of(const Log& log, const LogRoute* route = nullptr);
-
 class Outlets {
  public:
-  // `gathered` is null unless the source is an earlier stage's log.
-  Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathered, PassContext& context);
+  // `gathered` is null unless the source is an earlier stage's log. This and adapt() throw
+  // CannotRegroup, or a PassFailed that asks for another Carrying.
+  Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathered, bool reads_all,
+          PassContext& context);
 
   // The plan's, with folds that keep enough for any later stage.
   Program program() const;
   bool may_carry_otherwise() const;  // If the pass asks for another Carrying.
-  // The rounds will read about this many `records`, or else that is zero.
-  void configure(RoundArguments& arguments, uint64_t records) const;
-  // Throws the Misfit that the rounds would meet, if a pilot is sure of it.
-  void foresee(const Rounds& rounds);
+  void configure(RoundArguments& arguments) const;
+  // The Misfit that the rounds would meet, if a pilot is sure of it.
+  std::optional<Misfit> foresee(const Rounds& rounds);
   // For rounds that are sure to be run: a log that is a little too large is worth finishing.
   void allow_more(RoundArguments& arguments) const;
-  // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
   std::vector<LargeLog> large_logs() const;
+  const Situation& situation() const { return situation_; }
 
   // Drops the groups that the job will not see. False if the rounds must be run again, as they have
   // dropped some that it may.
@@ -81,26 +73,9 @@ class Outlets {
   std::vector<GatheredLog> gather(Link& link);
 
  private:
-  struct Outlet {
-    const Log* log = nullptr;
-    std::optional<LogRoute> route;
-    bool is_forced = false;  // Or else it leaves only if some piece has many calls.
-    bool is_limited = true;
-    bool is_streamed = false;  // The rounds leave its calls out.
-    bool is_joint = false;
-    Leaders leaders;  // None once it has a route.
-  };
-
-  void find_route(Outlet& outlet);
-  bool is_of_hot_key(const Log& log) const;
-  void join_siblings();
-  void part_siblings();
-  bool can_stream(const LogRoute& route) const;
-  void consider_relay(const LogRoute& route) const;
-  void ask_for_relay(Carrying carrying) const;
+  void choose();
   void upload_rest(const Outlet& outlet, Link& link) const;
   void add_totals(Link& link) const;
-  void learn(const Misfit& misfit);
   std::vector<std::vector<WrittenRun>> runs_by_table(const Outlet& outlet, const Link& link) const;
   GatheredLog gather(const Outlet& outlet, std::vector<WrittenRun> runs);
   GatheredLog gather_family(const Outlet& outlet, std::vector<std::vector<WrittenRun>> sets);
@@ -112,9 +87,8 @@ class Outlets {
   const int64_t position_bound_;
   const bool has_whole_keys_;
   PassContext& context_;
-  std::vector<Outlet> outlets_;
-  std::vector<Outlet> siblings_;  // Those for which an outlet that `is_joint` stands.
-  Misfit seen_;
+  Situation situation_;
+  Tactics tactics_;
   int adaptations_ = 0;
   bool is_foreseen_ = false;
 };

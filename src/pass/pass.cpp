@@ -4,7 +4,6 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "pass/consumer.h"
-#include "pass/fewer_rows.h"
 #include "pass/heavy_hitters.h"
 #include "pass/key_check.h"
 #include "pass/stage.h"
@@ -77,33 +76,28 @@ class Pass {
   std::optional<Ending> run_or_plan_again(const Strategy& strategy, const KeySet& keys) {
     Holding& holding = context_.holding;
     if (holding.known == nullptr || holding.stream == nullptr) return std::nullopt;
-    std::optional<HeavyHitters> heavy;
-    std::optional<Plan> other;
-    const auto goes_on = [&, review = holding.review](std::span<const LargeLog> logs) {
-      remember_keys(plan_, logs, holding);
-      if (review && !review(logs)) return false;
-      heavy = find_heavy_hitters(plan_, logs, table_.rough_size(), context_);
-      if (!heavy) other = plan_with_fewer_rows(plan_, logs, table_.rough_size(), holding);
-      return !heavy && !other;
-    };
-    try {
-      const Scoped reviewing(holding.review, Holding::Review(goes_on));
-      return run(plan_, strategy, keys);
-    } catch (const PassFailed&) {
-      if (!heavy && !other) throw;
+    std::optional<Replacement> other;
+    {
+      PassStage stage(plan_, table_, nullptr, variables_, context_);
+      other = stage.prepare(keys, /*may_be_replaced=*/true);
+      if (!other) return finish(plan_, stage, strategy);
     }
+    const auto* const heavy = std::get_if<HeavyHitters>(&*other);
     std::optional<Ending> outcome;
     try {
       // The state has folds, so carrying it is no remedy.
-      const Scoped replanning(context_.may_replan, context_.may_replan && !other);
+      const Scoped replanning(context_.may_replan, context_.may_replan && heavy != nullptr);
       attempt([&] {
-        if (heavy) other = total_heavy_hitters(plan_, *heavy, table_, keys, variables_, context_);
-        if (other) outcome = run(*other, strategy, keys);
+        const std::optional<Plan> plan =
+            heavy != nullptr
+                ? total_heavy_hitters(plan_, *heavy, table_, keys, variables_, context_)
+                : std::get<Plan>(std::move(*other));
+        if (plan) outcome = run(*plan, strategy, keys);
       });
     } catch (const NeedsTrace&) {
-      if (heavy) CW_PROBE("a stage stopped after its heavy hitters were set apart");
+      if (heavy != nullptr) CW_PROBE("a stage stopped after its heavy hitters were set apart");
     }
-    if (outcome && heavy) note(*heavy);
+    if (outcome && heavy != nullptr) note(*heavy);
     if (!outcome) holding.job->scratch()->drop_runs();
     context_.totals.clear();
     return outcome;
@@ -122,6 +116,11 @@ class Pass {
   Ending run(const Plan& plan, const Strategy& strategy, const KeySet& keys, bool may_stop = true) {
     PassStage stage(plan, table_, nullptr, variables_, context_);
     stage.prepare(keys);
+    return finish(plan, stage, strategy, may_stop);
+  }
+
+  Ending finish(const Plan& plan, PassStage& stage, const Strategy& strategy,
+                bool may_stop = true) {
     const Link& link = stage.link();
     const Ending outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
     if (outcome.stop && context_.holding.must_finish)

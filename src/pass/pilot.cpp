@@ -118,7 +118,8 @@ std::optional<Pilot::Flight> Pilot::fly_over_all() {
   return fly(parts_, rounds_.entry());
 }
 
-std::optional<Pilot::Flight> Pilot::fly(std::span<const ColumnBatch> parts, std::span<const Value> carry) try {
+std::optional<Pilot::Flight> Pilot::fly(std::span<const ColumnBatch> parts,
+                                        std::span<const Value> carry) try {
   Engine* const engine = engines_ ? engines_->native.get() : nullptr;
   // Gives the records that it has run, and whether the engine could not run the next.
   const auto run = [&](uint64_t most) {

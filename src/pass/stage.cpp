@@ -99,7 +99,7 @@ PassStage::~PassStage() {
     next_.pop_back();
 }
 
-void PassStage::prepare(const KeySet& keys) {
+std::optional<Replacement> PassStage::prepare(const KeySet& keys, bool may_be_replaced) {
   for (size_t i = variables_.size(); i < plan_.program.variables.size(); ++i) {
     variables_.push_back(plan_.copies.contains(i)
                              ? py::object()
@@ -108,8 +108,17 @@ void PassStage::prepare(const KeySet& keys) {
   if (plan_.traced && plan_.program.closing) throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   refuse_given_nans(plan_);
   narrowing_ = narrow(plan_, keys, interpreter_);
-  Outlets outlets(plan_, table_, source_, context_);
-  while (const std::optional<Misfit> misfit = follow_all(run_rounds(keys, outlets))) {
+  // The driver may have run the loop's first records itself.
+  const bool reads_rest =
+      narrowing_.keys == keys && keys.intervals().size() == 1 && !keys.intervals().front().end;
+  Outlets outlets(plan_, table_, source_, reads_rest, context_);
+  while (true) {
+    if (std::optional<Replacement> other = review(outlets, may_be_replaced)) return other;
+    auto ran = run_rounds(outlets);
+    auto* const logs = std::get_if<std::vector<GatheredLog>>(&ran);
+    const std::optional<Misfit> misfit =
+        logs != nullptr ? follow_all(std::move(*logs)) : std::get<Misfit>(std::move(ran));
+    if (!misfit) break;
     while (!next_.empty())
       next_.pop_back();
     made_.clear();
@@ -117,6 +126,22 @@ void PassStage::prepare(const KeySet& keys) {
     outlets.adapt(*misfit);
   }
   joined_.reset();
+  return std::nullopt;
+}
+
+// Large logs had best not be built at all, so the pass's owner is asked first.
+std::optional<Replacement> PassStage::review(const Outlets& outlets, bool may_be_replaced) const {
+  const std::vector<LargeLog> logs = is_first_ ? outlets.large_logs() : std::vector<LargeLog>();
+  if (logs.empty()) return std::nullopt;
+  const Holding& holding = context_.holding;
+  for (const LargeLog& large : logs) {
+    for (const CallSighting& seen : large.seen) {
+      if (may_be_replaced) holding.known->sinks[plan_.program.sinks[seen.sink].name] = seen;
+    }
+  }
+  if (holding.review && !holding.review(logs)) throw PassFailed{PassFailed::Remedy::kWithdrawn};
+  if (!may_be_replaced) return std::nullopt;
+  return choose_replacement(plan_, logs, outlets.situation(), holding.known->sinks);
 }
 
 // Gives what a streamed log has turned out to hold, if its columns must be chosen again.
@@ -135,23 +160,15 @@ std::optional<Misfit> PassStage::follow_all(std::vector<GatheredLog> logs) {
   return std::nullopt;
 }
 
-std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outlets) {
-  const Narrowing& narrowing = narrowing_;
+std::variant<std::vector<GatheredLog>, Misfit> PassStage::run_rounds(Outlets& outlets) {
   const bool is_relayed =
       (context_.carrying == Carrying::kAll || context_.carrying == Carrying::kAllIfSerial) &&
       is_first_ && has_serial_carry(plan_) && !plan_.totals;
-  const std::map<Key, Seed> seeds = plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
+  if (plan_.totals && !seeds_) seeds_ = prefix_seeds();
   while (true) {
-    if (const auto large = outlets.large_logs();
-        is_first_ && !large.empty() && context_.holding.review && !context_.holding.review(large)) {
-      throw PassFailed{PassFailed::Remedy::kWithdrawn};
-    }
-    Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table_,
+    Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing_, table_,
                   interpreter_, context_.definitions, context_.receipt);
-    // The driver may have run the loop's first records itself.
-    const bool reads_rest =
-        narrowing.keys == keys && keys.intervals().size() == 1 && !keys.intervals().front().end;
-    outlets.configure(rounds.arguments(), reads_rest ? table_.rough_size() : 0);
+    outlets.configure(rounds.arguments());
     verdict_ = {};
     const HotPass hot{plan_, rounds, table_, context_, verdict_.why_partly};
     rounds.split_key = [&](const HotKey& key) { return split_hot_key(hot, key); };
@@ -159,10 +176,11 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outl
     if (outlets.may_carry_otherwise() || is_relayed) rounds.leg = first_leg();
     try {
       const bool is_on_trial = is_relayed && context_.carrying != Carrying::kAll;
-      if (is_on_trial && !needs_relay(rounds, *context_.holding.known)) throw PassFailed{PassFailed::Remedy::kCarry};
-      if (reads_rest && !is_relayed) outlets.foresee(rounds);
+      if (is_on_trial && !needs_relay(rounds, *context_.holding.known))
+        throw PassFailed{PassFailed::Remedy::kCarry};
+      if (auto misfit = is_relayed ? std::nullopt : outlets.foresee(rounds)) return *misfit;
       outlets.allow_more(rounds.arguments());
-      link_ = rounds.run_fused(seeds);
+      link_ = rounds.run_fused(seeds_.value_or(std::map<Key, Seed>()));
       if (link_.end == LinkEnd::kStop && plan_.program.closing)
         throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
@@ -175,7 +193,7 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outl
       for (const CallSighting& sighting : misfit.sightings) {
         if (std::ranges::count(plan_.limited, sighting.sink) != 0) throw;
       }
-      outlets.adapt(misfit);
+      return misfit;
     } catch (const CarryGrew&) {
       CW_PROBE("a carry grew too large to hand on");
       throw PassFailed{.remedy = PassFailed::Remedy::kCarry,
@@ -185,7 +203,7 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outl
 }
 
 // Runs the totals, and scans them on a copy of the state to get each piece's true carry.
-std::map<Key, Seed> PassStage::prefix_seeds(const Narrowing& narrowing) {
+std::map<Key, Seed> PassStage::prefix_seeds() {
   const Program& totals = *plan_.totals;
   const std::vector<VariableIndex> carried = plan_.program.carry();
   const std::vector<VariableIndex> carried_by_totals = totals.carry();
@@ -195,7 +213,7 @@ std::map<Key, Seed> PassStage::prefix_seeds(const Narrowing& narrowing) {
     state[index] = to_python(plan_.values[index], context_.definitions);
   }
   Interpreter interpreter(totals, context_.definitions, state);
-  Rounds rounds(totals, plan_.values, context_.caution, narrowing, table_, interpreter,
+  Rounds rounds(totals, plan_.values, context_.caution, narrowing_, table_, interpreter,
                 context_.definitions, context_.receipt);
 
   std::map<Key, Seed> seeds;

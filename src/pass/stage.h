@@ -34,7 +34,8 @@ class PassStage {
 
   // Throws StopAt, NeedsTrace, CannotRegroup and PassFailed. A plan that must give way to its
   // fallback throws Misfit.
-  void prepare(const KeySet& keys);
+  // If it `may_be_replaced` and is, it has done nothing.
+  std::optional<Replacement> prepare(const KeySet& keys, bool may_be_replaced = false);
   void commit();
 
   const Link& link() const { return link_; }
@@ -55,10 +56,12 @@ class PassStage {
     bool is_in_family = false;
   };
 
-  std::vector<GatheredLog> run_rounds(const KeySet& keys, Outlets& outlets);
+  std::optional<Replacement> review(const Outlets& outlets, bool may_be_replaced) const;
+  // The logs that have left, or else why the rounds must be run in another way.
+  std::variant<std::vector<GatheredLog>, Misfit> run_rounds(Outlets& outlets);
   std::optional<Misfit> follow_all(std::vector<GatheredLog> logs);
   std::unique_ptr<Consumer> consumer_of(const GatheredLog& gathered);
-  std::map<Key, Seed> prefix_seeds(const Narrowing& narrowing);
+  std::map<Key, Seed> prefix_seeds();
   bool carries_more_than_totals() const;
   [[noreturn]] void throw_first_stop();
   void follow(const GatheredLog& gathered);
@@ -85,6 +88,7 @@ class PassStage {
   Interpreter interpreter_;
 
   Narrowing narrowing_;
+  std::optional<std::map<Key, Seed>> seeds_;  // Of a plan with totals.
   Link link_;
   Verdict verdict_;
   std::vector<Next> next_;

@@ -121,7 +121,7 @@ double excess_worth_taking(uint64_t records, uint64_t hold_above, uint64_t most)
   // What is left to the driver must not grow with the table.
   constexpr double kMostExcess = 8;
   const double entries = std::min(double(records) * kScannedRecord / kReplayedEntry, double(most));
-  return std::clamp(entries / double(hold_above), 1.0, kMostExcess);
+  return std::clamp(entries / std::max(1.0, double(hold_above)), 1.0, kMostExcess);
 }
 
 bool is_worth_another_scan(const Estimate& list) {

@@ -53,12 +53,11 @@ ToDriver reply_of(Result<Reply> result) {
   return JobFailure{error.code(), error.what()};
 }
 
-// A round, a page or a shuffle is at least one step. The driver's own node gives the other replies.
+// A round or a page is at least one step. The job's space counts those of its gathers.
 CriticalPath path_to(const ToDriver& reply) {
   const auto* round = std::get_if<RoundResult>(&reply);
   if (round != nullptr) return round->statistics.costs.path;
-  return {std::holds_alternative<Page>(reply) || std::holds_alternative<ScratchTable>(reply) ? 1U
-                                                                                             : 0U};
+  return {std::holds_alternative<Page>(reply) ? 1U : 0U};
 }
 
 // Pauses a driver that computes while its job should wait for older ones.
@@ -91,6 +90,7 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
   co_await driver.send(co_await encode_aside(ToIdleDriver(std::move(start))),
                        std::move(attachment));
   CriticalPath path;
+  bool has_gathered = false;
   while (true) {
     auto message = co_await decode_aside<FromDriver>(co_await driver.receive());
     ToDriver reply;
@@ -110,6 +110,7 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
     } else if (auto* rows = std::get_if<RunRows>(&message)) {
       reply = reply_of(co_await attempt(link.write(std::move(*rows))));
     } else if (auto* gather = std::get_if<GatherRequest>(&message)) {
+      has_gathered = true;
       reply = reply_of(co_await attempt(link.gather(std::move(*gather))));
     } else if (auto* compile = std::get_if<Compile>(&message)) {
       reply = reply_of(co_await attempt(link.machine_code(std::move(compile->program))));
@@ -128,6 +129,7 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
     } else if (auto* elsewhere = std::get_if<StartElsewhere>(&message)) {
       co_return std::move(*elsewhere);
     } else {
+      if (has_gathered) path.steps += link.space().waits();
       std::get<JobOutcome>(message).path = path;
       co_return std::get<JobOutcome>(std::move(message));
     }

@@ -9,9 +9,7 @@
 #include "cpython/convert.h"
 #include "pass/knowledge.h"
 #include "pass/scratch_link.h"
-#include "pass/sorted_route.h"
-#include "plan/plan.h"
-#include "runtime/outputs.h"
+#include "plan/planner.h"
 
 namespace chunkwise {
 
@@ -58,14 +56,6 @@ void fill(const HeldCollection& held, py::handle container);
 
 // The encoding of all of it as one Value.
 Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
-
-// A log that has proved too large for the driver.
-struct LargeLog {
-  const Plan* plan = nullptr;  // That is running, which may stand in for the loop's own.
-  const Log* log = nullptr;
-  const LogRoute* route = nullptr;
-  std::vector<CallSighting> seen;  // By the pieces that found that out.
-};
 
 // What a pass needs to read and make held collections.
 struct Holding {

@@ -10,7 +10,6 @@
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
-#include "pass/outlets.h"
 #include "plan/lazy/restrict.h"
 
 namespace chunkwise {
@@ -32,7 +31,7 @@ void learn_size(Estimate& estimate, std::span<const LargeLog> logs) {
       calls += double(estimate.records) * double(seen.calls) / double(seen.records);
     }
     const auto foreseen = static_cast<uint64_t>(std::min(calls, 0x1p56));
-    estimate.rows = estimate.rows.value_or(0) + std::max(foreseen, most_rows_of(*large.log));
+    estimate.rows = estimate.rows.value_or(0) + std::max(foreseen, large.least_calls);
     estimate.is_regrouped |=
         large.route->way != LogRoute::Way::kHeld && !large.route->is_at_leading_key;
   }

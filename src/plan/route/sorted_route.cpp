@@ -1,4 +1,4 @@
-#include "pass/sorted_route.h"
+#include "plan/route/sorted_route.h"
 
 #include "base/optimisation.h"
 
