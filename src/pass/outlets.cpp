@@ -197,13 +197,15 @@ void Outlets::configure(RoundArguments& arguments) const {
 }
 
 void Outlets::allow_more(RoundArguments& arguments) const {
+  std::vector<SinkIndex> sinks = context_.may_regroup ? plan_.limited : std::vector<SinkIndex>();
   for (const Outlet& outlet : tactics_.outlets) {
-    if (!outlet.limits || outlet.log->leaders.count > 0) continue;
-    for (const SinkIndex sink : outlet.log->sinks) {
-      SinkOptions& options = arguments.inputs.sinks[sink];
-      options.most_rows = static_cast<uint64_t>(tactics_.excess * double(options.most_rows));
-      options.most_per_record *= tactics_.excess;
-    }
+    if (outlet.limits && outlet.log->leaders.count == 0)
+      std::ranges::copy(outlet.log->sinks, std::back_inserter(sinks));
+  }
+  for (const SinkIndex sink : analysis::IndexSet(sinks)) {
+    SinkOptions& options = arguments.inputs.sinks[sink];
+    options.most_rows = static_cast<uint64_t>(tactics_.excess * double(options.most_rows));
+    options.most_per_record *= tactics_.excess;
   }
 }
 

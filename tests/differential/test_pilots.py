@@ -105,6 +105,17 @@ def test_a_dict_that_is_made_from_a_held_list_has_no_void_round():
     assert probes_of(body)["a log did not fit"] == probes_of(body)["a pilot foresaw a large log"]
 
 
+@pytest.mark.parametrize("after", ["", ", len(days)"])
+def test_a_dict_that_is_made_from_another_is_regrouped_only_once(after):
+    body = f"""
+        days = defaultdict(set)
+        for t in txns:
+            days[t.payee, t.payee % 3].add(t.day)
+        counts = {{payee: len(seen) for (payee, _), seen in days.items() if len(seen) > 1}}
+        return counts{after}"""
+    assert probes_of(body)["a log was replayed in the cluster"] == 2
+
+
 SMOOTHED = """
     n, mean = Counter(), defaultdict(float)
     for t in txns:

@@ -46,7 +46,7 @@ class Router {
     const std::optional<Choice> in_order =
         basis_.in_order ? std::nullopt : attempt(layouts_.by_position(LogRoute::Way::kInOrder));
     const auto is_only_folded = [](const Log& log) { return log.is_folded && !log.must_stay; };
-    if (in_order && in_order->is_parallel() &&
+    if (in_order && in_order->is_parallel() && !assigns_for_each_entry(*in_order->stage) &&
         std::ranges::all_of(in_order->stage->logs, is_only_folded)) {
       return in_order;
     }
@@ -69,6 +69,15 @@ class Router {
   }
 
  private:
+  // As a dict comprehension over another collection does. Its keys seldom repeat, so no fold pays.
+  bool assigns_for_each_entry(const Plan& stage) const {
+    const auto assigns = [](const Sink& sink) {
+      return sink.fold == Fold::kLast && sink.keys == 1;
+    };
+    return (loop_.unordered_rows || loop_.group) && !stage.logs.empty() &&
+           std::ranges::all_of(stage.program.sinks, assigns);
+  }
+
   std::optional<Choice> for_folds() const {
     for (const size_t depth : {2, 1}) {
       if (auto groups = as_few_groups(depth)) return groups;
