@@ -46,6 +46,15 @@ class BoxWriter {
   }
 
  private:
+  static constexpr int kAhead = 8;
+
+  // A short text, or a short sequence's items, follow the object.
+  static void prefetch(Cell cell) {
+    if (!is_object(cell)) return;
+    __builtin_prefetch(&object_of(cell));
+    __builtin_prefetch(&atom_of(cell) + 1);
+  }
+
   static Kind kind_of(Cell cell) {
     return is(cell, kFixedFields) ? Kind::kObject : static_cast<Kind>(cell.tag);
   }
@@ -85,7 +94,9 @@ class BoxWriter {
         shape.kind, table.number, {}, static_cast<uint32_t>(table.size * table.width + has_factory)}
         .append_to(bytes_);
     size_t next = 0;
+    size_t ahead = kAhead;
     for_each_entry(table, [&](Cell key, Cell value) {
+      if (ahead < table.used) prefetch(*table.row(ahead++));
       if (cell.tag == Tag::kObject)
         return write_scalar(key), write(value, shape.parts[next++], depth);
       write(key, shape.parts[0], depth);
@@ -101,6 +112,7 @@ class BoxWriter {
         shape.kind, sequence.number, {}, static_cast<uint32_t>(sequence.size + shape.names.size())}
         .append_to(bytes_);
     for (int64_t i = 0; i < sequence.size; ++i) {
+      if (i + kAhead < sequence.size) prefetch(sequence.items[i + kAhead]);
       if (!shape.names.empty()) ValueHead{Kind::kStr, 0, shape.names[i]}.append_to(bytes_);
       write(sequence.items[i], shape.parts[shape.parts.size() > 1 ? i : 0], depth);
       if (is_container(sequence.items[i])) add_mutable_key(shape, Value::integer(i));
@@ -132,6 +144,46 @@ class BoxWriter {
 
 Cell read(Machine& machine, std::string_view& bytes, int depth);
 
+// One by one, each str of a large container would wait for the cache twice.
+void read_items(Machine& machine, std::string_view& bytes, std::span<Cell> items, int depth) {
+  constexpr size_t kLeast = 8;
+  constexpr size_t kTogether = 64;
+  if (items.size() < kLeast || bytes.size() > UINT32_MAX) {
+    for (Cell& item : items)
+      item = read(machine, bytes, depth);
+    return;
+  }
+  const char* const text = bytes.data();
+  // NOLINTBEGIN(cppcoreguidelines-pro-type-member-init)
+  std::array<uint32_t, 2 * kTogether> ends;  // Each str is an even entry of a dictionary.
+  std::array<int64_t, 2 * kTogether> words;
+  std::array<uint32_t, kTogether> codes;
+  std::array<Cell*, kTogether> places;
+  // NOLINTEND(cppcoreguidelines-pro-type-member-init)
+  size_t count = 0;
+  const auto intern = [&] {
+    machine.heap().intern_all(Tag::kStr, text, ends.data(), {codes.data(), count}, words.data());
+    for (; count > 0; --count)
+      *places[count - 1] = {Tag::kStr, words[codes[count - 1]]};
+  };
+  for (Cell& item : items) {
+    std::string_view rest = bytes;
+    const bool is_str = !bytes.empty() && static_cast<Kind>(bytes[0]) == Kind::kStr;
+    const std::string_view own = is_str ? ValueHead::take(rest).text : std::string_view();
+    if (own.empty() || rest.size() < AtomSet::kShortBytes) {
+      item = read(machine, bytes, depth);
+      continue;
+    }
+    bytes = rest;
+    codes[count] = 2 * count;
+    ends[2 * count] = own.data() - text;
+    ends[2 * count + 1] = ends[2 * count] + own.size();
+    places[count] = &item;
+    if (++count == kTogether) intern();
+  }
+  if (count > 0) intern();
+}
+
 Cell read_record(Machine& machine, std::string_view& bytes, uint32_t width, int depth) {
   const Program& program = machine.program();
   if (width != program.record_schema().columns.size()) give_up();
@@ -159,9 +211,7 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
   if (tag == Tag::kTuple || tag == Tag::kList) {
     // If reading an item fails, nothing reaches the sequence.
     const Cell cell = heap.blank_sequence(tag, head.items, 0);
-    for (Cell& item : sequence_of(cell).cells()) {
-      item = read(machine, bytes, depth + 1);
-    }
+    read_items(machine, bytes, sequence_of(cell).cells(), depth + 1);
     return cell;
   }
   const std::vector<Class>& classes = machine.program().classes;
@@ -177,9 +227,7 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
   }
   if ((kSets | kDicts).has(tag) || (has_class && classes[head.number].kind != ClassKind::kEnum)) {
     absl::InlinedVector<Cell, 16> items(head.items);
-    for (Cell& item : items) {
-      item = read(machine, bytes, depth + 1);
-    }
+    read_items(machine, bytes, items, depth + 1);
     return make_table(machine, tag, head.number, items);
   }
   Decoder decoder(whole);

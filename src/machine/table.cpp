@@ -292,9 +292,7 @@ Cell make_table(Machine& machine, Tag tag, int64_t number, std::span<const Cell>
   }
   if (items.size() >= table.width) reserve(machine.heap(), table, items.size() / table.width);
   for (size_t i = 0; i + table.width <= items.size(); i += table.width) {
-    if (i + kPrefetchDistance < items.size()) {
-      __builtin_prefetch(&table.slots[hash_word(items[i + kPrefetchDistance].word) >> table.shift]);
-    }
+    if (i + kPrefetchDistance < items.size()) prefetch_slot(table, items[i + kPrefetchDistance]);
     Cell* const row = row_for(machine, table, items[i]);
     if (table.width > 1) row[1] = items[i + 1];
   }

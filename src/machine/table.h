@@ -19,6 +19,11 @@ uint64_t hash_spread(const Machine& machine, std::span<const Cell> items);
 bool are_same_keys(const Machine& machine, std::span<const Cell> items,
                    std::span<const Cell> others);
 
+// A hint that the key will soon be looked for. It helps only one among kPlainKeys.
+inline void prefetch_slot(const Table& table, Cell key) {
+  __builtin_prefetch(&table.slots[hash_word(key.word) >> table.shift]);
+}
+
 // The row, which starts with the table's own key, or null.
 const Cell* find_row(const Machine& machine, const Table& table, Cell key);
 // The value's cell, a set's own member, or null.

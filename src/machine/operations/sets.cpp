@@ -37,7 +37,8 @@ Cell as_set(Machine& machine, Cell iterable) {
 // Those of `members` that `other` has, or lacks.
 std::vector<Cell> select(Machine& machine, std::span<const Cell> members, Cell other, bool shared) {
   std::vector<Cell> selected;
-  for (const Cell key : members) {
+  for (size_t ahead = 16; const Cell key : members) {
+    if (ahead < members.size()) prefetch_slot(table_of(other), members[ahead++]);
     const Cell* twin = find_row(machine, table_of(other), key);
     // Of 1 and 1.0, which an intersection keeps depends on the sets' sizes.
     if (shared && twin != nullptr && *twin != key && !is(key, Tag::kNone)) {
