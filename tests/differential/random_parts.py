@@ -47,8 +47,13 @@ class Data:
     inner: Inner = field(default_factory=lambda: Inner(3))
     window: deque = field(default_factory=deque)
     WARM = 3
+class Lazy:
+    WARM, n, last = 1, 0, None
+    def __init__(self, limit, edges):
+        self.limit, self.edges, self.counts = limit, edges, [0, 0, 0, 0]
+        self.inner, self.window = Inner(2), deque()
 def show(x):
-    if isinstance(x, (Plain, Data, Inner)):
+    if isinstance(x, (Plain, Data, Lazy, Inner)):
         return type(x).__name__, show(vars(x))
     if type(x) is dict:
         return [(k, show(v)) for k, v in x.items()]
@@ -62,6 +67,7 @@ PARTS = ["{limit}", "{edges}", "[0, 0, 0, 0]", "0", "None", "Inner({limit})", "d
 # How one is made, and how its parts are spelt.
 HOLDERS = [
     ("Plain({limit}, {edges})", [f"s.{name}" for name in NAMES], "s.WARM"),
+    ("Lazy({limit}, {edges})", [f"s.{name}" for name in NAMES], "s.WARM"),
     ("Data({limit}, {edges})", [f"s.{name}" for name in NAMES], "s.WARM"),
     (
         "{{" + ", ".join(f"{name!r}: {part}" for name, part in zip(NAMES, PARTS)) + "}}",
@@ -77,6 +83,8 @@ TESTS += ["t.tag != wanted", "t.small in SMALLS", "t.maybe == Small.TWO", "t.not
 RARE = ["t.seq == 277", "t.seq % 97 == 96", "t.seq == 3", "t.small == 7"]
 FOLDS = [
     "{n} += 1",
+    "{n} = max({n}, t.small - 6)",
+    "{last} = {last} or t.small == 7",
     "if {test}:\n    {n} += {limit}",
     "{counts}[bisect_right({edges}, t.small)] += 1",
     "{counts}[bisect_left({edges}, t.x)] += t.small",

@@ -107,3 +107,46 @@ def test_regrouped_records_leave_out_the_columns_that_nothing_reads(key, more, h
     stages = "".join(split(source, TABLE, threshold=5).programs)
     blank = re.search(r"(%\d+) = constant 0\n(.*\n)?.* = make_record .* k=\1\b", stages)
     assert bool(blank) == (has_blanks and key == "big")  # A few lists get a table each.
+
+
+DEFAULTS_OF_A_CLASS = """
+    from collections import defaultdict
+    class Entry:
+        n, top, low, bad, last, total = 0, 5, -1, False, None, 0.0
+    def job(txns):
+        entries = defaultdict(Entry)
+        for t in txns:
+            e = entries[t.{key}]
+            {first}
+            {second}
+        Entry.top = Entry.low = Entry.n = Entry.bad = Entry.last = "changed"
+        return [(vars(e), e.n, e.top, e.low, e.bad, e.last) for e in entries.values()]
+"""
+UPDATES_OF_DEFAULTS = [
+    "e.n += 1",
+    "e.n += 1 if t.small > 6 else 0",
+    "if t.small > 5: e.total += t.x",
+    "e.top = max(e.top, t.small)",
+    "if t.small > e.top: e.top = t.small",
+    "e.low = t.small if t.small < e.low else e.low",
+    "e.bad = e.bad or t.small == 7",
+    "e.bad |= t.small == 7",
+    "if not e.bad and t.flag: e.bad = True",
+    "e.last = t.seq if t.small == 7 else e.last",
+    "if e.last is None: e.last = t.maybe",
+    "e.last = e.last",
+]
+
+
+@pytest.mark.parametrize("first", UPDATES_OF_DEFAULTS)
+def test_an_entry_gets_an_attribute_when_it_is_first_assigned(first):
+    """wrong-1680"""
+    for key, second in [("big % 40", "if t.flag: e.n += 2"), ("tag", "e.total += 1.5")]:
+        for steps in [(first, second), (second, first)]:
+            source = DEFAULTS_OF_A_CLASS.format(key=key, first=steps[0], second=steps[1])
+            check(source, TABLE, cuts=(70,))
+
+
+def test_sums_from_the_defaults_of_a_class_are_folds():
+    source = DEFAULTS_OF_A_CLASS.format(key="tag", first="e.n += 1", second="e.total += t.x")
+    assert split(source, TABLE).programs[0].count(": sum,") == 2

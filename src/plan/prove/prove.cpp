@@ -4,6 +4,7 @@
 #include "analysis/infer/inferrer.h"
 #include "plan/prove/folds.h"
 #include "plan/prove/risks.h"
+#include "plan/prove/walker.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -97,12 +98,24 @@ class Prover {
                              [&](auto* s) { return outcomes_.value_of(s); });
 
       const size_t count = updates.size();
-      if (Recogniser(terms_, assumed_).recognise(ordered, trees, updates)) continue;
+      if (Recogniser(terms_, assumed_).recognise(ordered, trees, updates) &&
+          std::all_of(updates.begin() + static_cast<ptrdiff_t>(count), updates.end(),
+                      [&](const Update& update) { return creates_in_time(update); })) {
+        continue;
+      }
       updates.resize(count);
       const TermList parts = ordered.size() == 1 ? parts_of(ordered[0], trees[0]) : TermList{};
       if (parts.empty() || !recognise(parts, updates)) return false;
     }
     return true;
+  }
+
+  // An attribute that starts as its class's default is created by the first call that writes it. A
+  // fold that looks at the value before it writes may drop or move that call.
+  bool creates_in_time(const Update& update) const {
+    return update.fold == Fold::kSum || update.fold == Fold::kLast || update.fold == Fold::kAll ||
+           std::ranges::none_of(update.slots,
+                                [&](const Term* slot) { return may_be_default(terms_, slot); });
   }
 
   // A tuple, list or record that is rebuilt from its own parts is as good as one changed in place.

@@ -37,6 +37,16 @@ bool is_allocation(const Terms& terms, const Term* term) {
   });
 }
 
+bool may_be_default(const Terms& terms, const Term* slot) {
+  return slot->form == Form::kAttribute &&
+         std::ranges::any_of(slot->parent()->type.objects, [&](uint32_t id) {
+           const Object& object = terms.heap()[id];
+           return object.kind == Kind::kObject &&
+                  terms.loop().program.classes[object.index].constants.contains(slot->code.name) &&
+                  !terms.heap().always_has(object, Value::str(slot->code.name));
+         });
+}
+
 Walker::Fresh* Walker::fresh(const Term* term) {
   return term->form == Form::kFresh ? &fresh_[term->code.index] : nullptr;
 }
@@ -297,11 +307,14 @@ void Walker::set(const Term* container, const Term* key, const Term* value) {
 
 void Walker::write(const Term* slot, const Term* value) {
   if (ended()) return;
+  // Only a method that changes a default leaves it with the class.
+  const bool may_create = may_be_default(terms_, slot) && value->form != Form::kChanged;
+  if (may_create && value == slot) return void(give_up());
   const auto known = std::ranges::find(path_.writes, slot, [](auto& write) { return write.first; });
   if (known == path_.writes.end()) {
     if (value == slot) return;
-    if (!includes(present_, slot) && decided(terms_.has(slot)) != true &&
-        !terms_.always_there(slot)) {
+    if (may_create || (!includes(present_, slot) && decided(terms_.has(slot)) != true &&
+                       !terms_.always_there(slot))) {
       path_.created.push_back(slot);
     }
     path_.writes.emplace_back(slot, value);

@@ -85,4 +85,7 @@ class Walker {
 // Whether the term makes a new mutable object.
 bool is_allocation(const Terms& terms, const Term* term);
 
+// Whether reading the slot may find a default of its class, so that the first write creates it.
+bool may_be_default(const Terms& terms, const Term* slot);
+
 }  // namespace chunkwise::analysis
