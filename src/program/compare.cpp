@@ -240,6 +240,11 @@ int64_t word_of_real(const Value& number) {
   return number.kind() == Kind::kFloat ? number.number() : word_of(number);
 }
 
+std::optional<double> as_exact_double(const cpp_rational& value) {
+  const auto real = value.convert_to<double>();
+  return std::isfinite(real) && cpp_rational(real) == value ? std::optional(real) : std::nullopt;
+}
+
 std::optional<uint64_t> hash_number(const Value& number) {
   if (const auto hash = hash_number_word(number.kind(), word_of_real(number))) return hash;
   const auto value = exact(number);
@@ -247,12 +252,15 @@ std::optional<uint64_t> hash_number(const Value& number) {
   if (denominator(*value) == 1 && *value >= INT64_MIN && *value <= INT64_MAX) {
     return hash_integer(numerator(*value).convert_to<int64_t>());
   }
-  // It must round as a ShortRatio that it equals does.
-  if (abs(numerator(*value)) <= int64_t{1} << 53 && denominator(*value) <= int64_t{1} << 53) {
-    return hash_real(numerator(*value).convert_to<double>() /
-                     denominator(*value).convert_to<double>());
+  if (const std::optional<double> real = as_exact_double(*value)) return hash_real(*real);
+  // Many of the others share their nearest double.
+  uint64_t hash = *value < 0 ? 1 : 0;
+  for (const cpp_int& part : {numerator(*value), denominator(*value)}) {
+    std::vector<uint64_t> words;
+    export_bits(part, std::back_inserter(words), 64);
+    hash = std::accumulate(words.begin(), words.end(), hash, mix_hash);
   }
-  return hash_real(value->convert_to<double>());
+  return hash;
 }
 
 std::optional<uint64_t> hash_object(const Value& object, Classes classes) {
@@ -333,7 +341,10 @@ bool holds_nan(const Value& value) {
 std::optional<uint64_t> hash_number_word(Kind kind, int64_t word) {
   if (kind == Kind::kFloat) return hash_real(std::bit_cast<double>(word));
   const std::optional<ShortRatio> ratio = ratio_of_decimal(word);
-  return ratio ? hash_real(ratio->nearest()) : std::nullopt;
+  if (!ratio) return std::nullopt;
+  if (std::has_single_bit<uint64_t>(ratio->below)) return hash_real(ratio->nearest());
+  // As hash_number does.
+  return mix_hash(mix_hash(ratio->above < 0 ? 1 : 0, std::abs(ratio->above)), ratio->below);
 }
 
 uint64_t hash_text(Kind kind, std::string_view text) {
@@ -426,9 +437,8 @@ bool append_number_identity(Bytes& out, const Value& number) {
   const bool has_words = above >= INT64_MIN && above <= INT64_MAX && below <= INT64_MAX;
   if (has_words && below == 1)
     return append(write_word_identity(room.data(), Kind::kInt, above.convert_to<int64_t>()));
-  if (const auto real = value->convert_to<double>();
-      std::isfinite(real) && cpp_rational(real) == *value)
-    return append(write_real_identity(room.data(), real));
+  if (const std::optional<double> real = as_exact_double(*value))
+    return append(write_real_identity(room.data(), *real));
   if (!has_words) return append_tagged(out, Kind::kDecimal, value->str()), true;
   return append(write_fraction_identity(room.data(), above.convert_to<int64_t>(),
                                         below.convert_to<int64_t>()));

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "program/compare.h"
 #include "program/decimal.h"
@@ -40,6 +41,30 @@ TEST(FlatKeys, NumbersAreOneKeyExactlyWhenTheyAreEqual) {
       }
     }
   }
+}
+
+// hang-1681
+TEST(FlatKeys, NeighboursThatShareTheirNearestDoubleHaveOtherHashes) {
+  constexpr int64_t kCount = 500;
+  constexpr int64_t kLarge = int64_t{1} << 50;
+  std::set<uint64_t> hashes;
+  for (int64_t i = 0; i < kCount; ++i) {
+    const Value wide = Value::wide_integer((__int128{0x20010db8} << 96) + i);
+    const std::array keys = {
+        wide, Value::wide_integer(-(__int128{1} << 80) - i),
+        Value::of_text(Kind::kDecimal, fmt::format("1{:020}.5", i)),
+        Value::of_text(Kind::kDecimal, fmt::format("0.1{:030}", i)),
+        Value::of_text(Kind::kBuilt, "fractions.Fraction",
+                       {Value::integer(kLarge + i), Value::integer(kLarge + i + 1)})};
+    for (const Value& key : keys)
+      hashes.insert(hash_key(key).value());
+    EXPECT_EQ(hash_key(wide), hash_key(Value::of_text(Kind::kDecimal, Bytes(wide.text()) + ".0")));
+  }
+  EXPECT_EQ(hashes.size(), 5 * kCount);
+  EXPECT_EQ(hash_key(Value::wide_integer(__int128{3} << 90)), hash_key(Value::real(0x3p90)));
+  const Value fifth =
+      Value::of_text(Kind::kBuilt, "fractions.Fraction", {Value::integer(-1), Value::integer(5)});
+  EXPECT_EQ(hash_key(fifth), hash_key(Value::of_text(Kind::kDecimal, "-0.20")));
 }
 
 }  // namespace
