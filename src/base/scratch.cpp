@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/key_sketch.h"
 #include "base/leading_hash.h"
+#include "base/row_packer.h"
 
 namespace chunkwise {
 
@@ -23,10 +24,7 @@ RunRows RunRows::of(const Schema& schema, const RecordBatch& rows, bool is_sorte
 }
 
 void RunRows::add(const RecordBatch& rows, bool is_sorted) {
-  constexpr size_t kBatchBytes = 1 << 20;
-  size_t count = std::max<size_t>(1, std::min(rows.size, rows.byte_size() / kBatchBytes));
-  if (is_sorted) count = std::max(count, (rows.size + kSortedBatchRows - 1) / kSortedBatchRows);
-  std::ranges::move(pack_evenly(schema, rows, count, is_sorted), std::back_inserter(batches));
+  std::ranges::move(pack_in_order(schema, rows, is_sorted), std::back_inserter(batches));
   append_sketches(hashes, schema, rows);
 }
 

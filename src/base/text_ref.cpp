@@ -62,22 +62,6 @@ void TextDictionary::build(std::span<const TextRef> texts, bool grouped) {
   measure_entries();
 }
 
-void TextDictionary::build_of_some(std::span<const TextRef> texts,
-                                   std::span<const uint64_t> numbers) {
-  slots_.assign(texts.size(), 0);
-  uint32_t* __restrict const slots = slots_.data();
-  for (const uint64_t number : numbers) {
-    slots[number] = 1;
-  }
-  entries.clear();
-  for (size_t number = 0; number < texts.size(); ++number) {
-    if (std::exchange(slots[number], entries.size()) != 0) entries.push_back(texts[number]);
-  }
-  std::ranges::transform(numbers, renew(codes, numbers.size()),
-                         [slots](uint64_t number) { return slots[number]; });
-  measure_entries();
-}
-
 void TextDictionary::measure_entries() {
   uint32_t* __restrict const sizes = renew(lengths, entries.size());
   uint64_t bytes = 0;
@@ -128,8 +112,8 @@ uint32_t TextDictionary::number_any(std::span<const TextRef> texts) {
   return count;
 }
 
-void TextDictionary::copy_texts(char* out) const {
-  for (const TextRef& entry : std::span(entries)) {
+void copy_texts(std::span<const TextRef> texts, char* out) {
+  for (const TextRef& entry : texts) {
     // A copy of a fixed size needs no call.
     entry.is_inline() ? std::memcpy(out, &entry, sizeof entry)
                       : std::memcpy(out, entry.data(), entry.size());

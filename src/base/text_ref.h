@@ -2,25 +2,12 @@
 // fit in it whole. Pure.
 #pragma once
 
-#include <boost/core/noinit_adaptor.hpp>
 #include <cstring>
-#include <vector>
 
 #include "base/column_batch.h"
+#include "base/unset.h"
 
 namespace chunkwise::packed {
-
-// Its items are not zeroed when it grows.
-template <class T>
-using Unset = std::vector<T, boost::noinit_adaptor<std::allocator<T>>>;
-
-// Gives it `count` items of any value. Growing would otherwise move the old ones, one by one.
-template <class T>
-T* renew(Unset<T>& items, size_t count) {
-  items.clear();
-  items.resize(count);
-  return items.data();
-}
 
 // An inline text has its bytes, then zeros, and last its size. A longer one has its address in
 // `low`. Its `high` has a set bit, 31 bits of a hash, and its size.
@@ -58,15 +45,14 @@ bool refer_to_entries(const ColumnView& column, Unset<TextRef>& texts);
 void gather_texts(const ColumnView& column, std::span<const TextRef> entries,
                   std::span<const uint32_t> rows, Unset<TextRef>& texts);
 
+// It may spoil sizeof(TextRef) bytes after them.
+void copy_texts(std::span<const TextRef> texts, char* out);
+
 // Gives texts a dictionary, in the order that they come.
 class TextDictionary {
  public:
   // If they are `grouped`, only neighbours share an entry.
   void build(std::span<const TextRef> texts, bool grouped = false);
-  // For those at these `numbers` among `texts`, which all differ.
-  void build_of_some(std::span<const TextRef> texts, std::span<const uint64_t> numbers);
-  // It may spoil sizeof(TextRef) bytes after them.
-  void copy_texts(char* out) const;
 
   Unset<uint32_t> codes;  // By text.
   Unset<TextRef> entries;

@@ -7,7 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "base/packed_columns.h"
+#include "base/narrow_rows.h"
 #include "rows/ordered_rows.h"
 #include "storage/scanner.h"
 
@@ -161,13 +161,13 @@ void PartWriter::add_sorted(Key begin, std::span<const PackedView> batches) {
   add_block(std::move(begin), batches, /*is_sorted=*/true);
 }
 
-void PartWriter::sort_and_add(std::vector<PackedView> batches) {
+void PartWriter::sort_and_add(std::span<const PackedView> batches) {
   uint64_t bytes = 0;
   for (const PackedView& batch : batches) {
     bytes += batch.plain_bytes;
   }
   rows::OrderedRows rows(footer_.label.schema);
-  rows.open(std::move(batches), /*sorted=*/false);
+  rows.open(batches, /*sorted=*/false);
   const uint64_t fitting = rows.size() / (1 + bytes / kSortedBlockBytes) + 1;
   for (PackedRows& batch : rows.pack(std::min<uint64_t>(most_rows(), fitting))) {
     add_sorted(std::move(batch.within.begin), std::array{batch.view()});

@@ -17,7 +17,7 @@ class PartWriter {
   // All of these take rows that come after the earlier ones. They throw kInvalidInput.
   void add_bucket(Key begin, std::span<const PackedView> batches);
   void add_sorted(Key begin, std::span<const PackedView> batches);
-  void sort_and_add(std::vector<PackedView> batches);
+  void sort_and_add(std::span<const PackedView> batches);
 
   // That a sorted block should have.
   uint32_t most_rows() const;

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 
-#include "base/bit_blocks.h"
+#include "base/narrow_rows.h"
 #include "base/probe.h"
 #include "exchange/part.h"
 
@@ -30,12 +30,6 @@ const Key& begin_of(const StoredRows& batch) {
 
 bool is_sorted(const StoredRows& batch) {
   return batch.rows().is_sorted && batch.rows().within.end && !batch.rows().within.empty();
-}
-
-// A piece leaves the texts of a large batch for whoever deals it to pack.
-bool has_loose_texts(const StoredRows& batch) {
-  const PackedRows& rows = batch.rows();
-  return rows.row_text_bytes > 0 && rows.size >= kSortedBatchRows && rows.within == KeyInterval();
 }
 
 bool is_dealt(const StoredRows& batch) {
@@ -145,7 +139,7 @@ std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, Batches wav
     std::vector<PackedView> read;
     for (StoredRows& batch : std::span(first, end)) {
       const std::optional<size_t> hand = rows::hand_of_all(batch.rows(), cuts);
-      const bool is_ready = is_bucket || (finer.empty() && !has_loose_texts(batch));
+      const bool is_ready = is_bucket || finer.empty();
       if (hand && (is_sorted(batch) || (is_ready && !is_folded))) {
         CW_PROBE("exchange.batch_passed_unread");
         hands[*hand].push_back(std::move(batch).take());

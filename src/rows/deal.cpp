@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
-#include <deque>
+#include <array>
 #include <numeric>
 #include <ranges>
 #include <utility>
 
 #include "base/leading_hash.h"
-#include "base/packed_columns.h"
+#include "base/row_packer.h"
+#include "base/row_reader.h"
 #include "rows/fold.h"
 #include "rows/route.h"
 
@@ -16,160 +17,41 @@ namespace chunkwise::rows {
 namespace {
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
+// Fewer would hardly pay for their chunk's head.
+constexpr size_t kRowsPerChunk = 64;
 
 double weight_of(std::span<const SampledKey> sample) {
   return std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(),
                                [](const SampledKey& each) { return each.weight; });
 }
 
-// Unpacks a few batches at a time, and copies each value from the cache straight to its hand. So
-// memory is only written and read in streams, however many rows and hands there are.
-class Dealer {
- public:
-  Dealer(const Schema& schema, std::span<const PackedView> batches, std::span<const Key> cuts)
-      : schema_(schema),
-        batches_(batches),
-        places_(count_rows(schema, batches)),
-        ends_(cuts.size() + 1) {
-    // Routing begins with some work for each cut.
-    const size_t wanted = kChunkRows + kChunkRowsPerCut * cuts.size();
-    for (std::span rest(places_); !rest.empty();) {
-      size_t count = 0;
-      size_t rows = 0;
-      while (count < batches.size() && rows < wanted) {
-        rows += batches[count++].size;
-      }
-      chunks_.push_back({batches.first(count), rest.first(rows)});
-      batches = batches.subspan(count);
-      rest = rest.subspan(rows);
-    }
-    find_places(cuts);
-    for (ColumnIndex index = 0; index < schema.columns.size(); ++index) {
-      scatter(index, columns_.emplace_back());
-    }
+void read_all(packed::RowReader& reader, const Schema& schema, RecordBatch& rows) {
+  rows.size = reader.size();
+  rows.columns.resize(schema.columns.size());
+  for (ColumnIndex index = 0; index < rows.columns.size(); ++index) {
+    const bool is_key = std::ranges::count(schema.key, index) > 0;
+    reader.read(index, rows.columns[index], !is_key && reader.has_decimal_words(index));
   }
+}
 
-  std::vector<PackedRows> pack(const RowFolds& folds) && {
-    HandFolder folder(schema_, folds, columns_, places_.size() / ends_.size());
-    packed::BatchWriter writer;
-    std::vector<PackedRows> hands(ends_.size());
-    for (size_t i = 0, begin = 0; i < hands.size(); begin = ends_[i++]) {
-      if (ends_[i] > begin) hands[i] = pack(writer, begin, folder.fold(begin, ends_[i] - begin));
-    }
-    return hands;
+// The first few, which have about that many rows.
+std::span<const PackedView> take_some(std::span<const PackedView>& batches, uint64_t rows) {
+  size_t count = 0;
+  for (uint64_t taken = 0; count < batches.size() && taken < rows;) {
+    taken += batches[count++].size;
   }
-
- private:
-  static constexpr size_t kChunkRows = 4096;
-  static constexpr size_t kChunkRowsPerCut = 64;
-  static constexpr size_t kRowsAhead = 64;
-
-  struct Chunk {
-    std::span<const PackedView> batches;
-    std::span<uint32_t> places;
-  };
-
-  void find_places(std::span<const Key> cuts) {
-    RecordBatch keys = RecordBatch::with_columns(schema_, columns_to_route(schema_, cuts));
-    uint32_t* const ends = ends_.data();
-    for (const auto& [batches, hands] : chunks_) {
-      keys.size = hands.size();
-      for (ColumnData& column : keys.columns) {
-        unpack_column(column, schema_, column.index, batches);
-      }
-      route(schema_, keys.view(schema_), cuts, hands);
-      for (const uint32_t hand : hands) {
-        ++ends[hand];
-      }
-    }
-    std::exclusive_scan(ends_.begin(), ends_.end(), ends_.begin(), uint32_t{0});
-    for (uint32_t& place : places_) {
-      place = ends[place]++;
-    }
-  }
-
-  void scatter(ColumnIndex index, DealtColumn& dealt) {
-    const Column& column = schema_.columns[index];
-    if (column.nullable) dealt.nulls.resize(places_.size());
-    const bool has_words =
-        !is_text(column.type) || packed::has_decimal_words(schema_, index, batches_);
-    has_words ? dealt.words.resize(places_.size()) : dealt.texts.resize(places_.size());
-    const auto unpack = has_words && is_text(column.type) ? packed::unpack_decimals : unpack_column;
-    for (const auto& [batches, places] : chunks_) {
-      const auto copy = [places]<class T>(packed::Unset<T>& to, const auto& value_at) {
-        T* __restrict const out = to.data();
-        for (size_t row = 0; row < places.size(); ++row) {
-          // Stores that miss the cache would otherwise wait one after another.
-          __builtin_prefetch(out + places[std::min(row + kRowsAhead, places.size() - 1)], 1);
-          out[places[row]] = value_at(row);
-        }
-      };
-      unpack(unpacked_.back(), schema_, index, batches);
-      const ColumnView from = unpacked_.back().view();
-      const auto each = []<class T>(const T* values) {
-        return [=](size_t i) { return values[i]; };
-      };
-      if (column.nullable) copy(dealt.nulls, each(from.nulls));
-      if (column.type == ColumnType::kBool) {
-        copy(dealt.words, each(static_cast<const uint8_t*>(from.values)));
-      } else if (has_words) {
-        copy(dealt.words, each(static_cast<const uint64_t*>(from.values)));
-      } else {
-        if (!packed::refer_to_entries(from, entries_)) keep_text();
-        const auto* const codes = static_cast<const uint32_t*>(unpacked_.back().view().values);
-        copy(dealt.texts,
-             [codes, entries = entries_.data()](size_t i) { return entries[codes[i]]; });
-      }
-    }
-  }
-
-  // That of the column that was last unpacked, to which long texts refer.
-  void keep_text() {
-    ColumnData& kept = unpacked_.back();
-    unpacked_.push_back({.type = kept.type,
-                         .values = std::move(kept.values),
-                         .nulls = std::move(kept.nulls),
-                         .offsets = std::move(kept.offsets)});
-  }
-
-  PackedRows pack(packed::BatchWriter& writer, size_t begin, size_t size) const {
-    const auto own = [&](const auto& all) {
-      return all.empty() ? std::span(all) : std::span(all).subspan(begin, size);
-    };
-    for (ColumnIndex index = 0; const DealtColumn& column : columns_) {
-      const ColumnType type = schema_.columns[index++].type;
-      if (!column.texts.empty()) {
-        writer.add_texts(type, own(column.texts), own(column.nulls), /*grouped=*/false);
-      } else if (type == ColumnType::kDecimal) {
-        writer.add_decimals(own(column.words), own(column.nulls));
-      } else {
-        writer.add_words(type, own(column.words), own(column.nulls));
-      }
-    }
-    PackedRows hand = writer.finish();
-    if (schema_.columns[schema_.key.back()].type == ColumnType::kInt) {
-      hand.start = static_cast<int64_t>(columns_[schema_.key.back()].words[begin]);
-    }
-    return hand;
-  }
-
-  const Schema& schema_;
-  const std::span<const PackedView> batches_;
-  packed::Unset<uint32_t> places_;  // By row: at first its hand, and then its place in `columns_`.
-  std::vector<uint32_t> ends_;      // By hand.
-  std::vector<Chunk> chunks_;
-  std::vector<DealtColumn> columns_;
-  std::deque<ColumnData> unpacked_{1};  // All but the last have only their text.
-  packed::Unset<packed::TextRef> entries_;
-};
+  return std::exchange(batches, batches.subspan(count)).first(count);
+}
 
 }  // namespace
 
 void add_keys(Sample& sample, const Schema& schema, const PackedView& batch, size_t count,
               double weight, uint64_t seed) {
   RecordBatch keys = RecordBatch::with_columns(schema, schema.key);
+  packed::RowReader reader(schema);
+  reader.open(std::array{batch});
   for (ColumnData& column : keys.columns) {
-    unpack_column(column, schema, column.index, {&batch, 1});
+    reader.read(column.index, column);
   }
   const ColumnBatch view = keys.view(schema);
   for (uint64_t i = 0; i < count && batch.size > 0; ++i) {
@@ -246,8 +128,28 @@ std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, 
 
 std::vector<PackedRows> deal(const Schema& schema, std::span<const PackedView> batches,
                              std::span<const Key> cuts, const RowFolds& folds) {
-  std::vector<PackedRows> hands = Dealer(schema, batches, cuts).pack(folds);
+  std::vector<PackedRows> hands(cuts.size() + 1);
+  packed::RowReader reader(schema);
+  packed::RowPacker packer(schema, hands.size());
+  // Rows are dealt while they are in the cache, unless all must meet to be folded.
+  const size_t step = std::max(packed::kRowsToDeal, kRowsPerChunk * hands.size());
+  RecordBatch rows;
+  std::vector<uint32_t> places;
+  while (!batches.empty()) {
+    reader.open(take_some(batches, folds.by_tag.empty() ? step : UINT64_MAX));
+    if (reader.size() == 0) continue;
+    read_all(reader, schema, rows);
+    places.resize(rows.size);
+    route(schema, rows.view(schema), cuts, places);
+    fold(schema, folds, hands.size(), rows, places);
+    packer.open(packed::view_to_pack(schema, rows));
+    for (size_t first = 0, count = 0; first < rows.size; first += count) {
+      count = rows.size - first < 2 * step ? rows.size - first : step;
+      packer.deal(first, std::span(places).subspan(first, count));
+    }
+  }
   for (size_t i = 0; i < hands.size(); ++i) {
+    hands[i] = packer.take(i, i + 1);
     if (hands[i].size > 0 && i > 0) hands[i].within.begin = cuts[i - 1];
     if (hands[i].size > 0 && i < cuts.size()) hands[i].within.end = cuts[i];
   }

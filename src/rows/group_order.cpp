@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <numeric>
 #include <ranges>
 #include <utility>
 
 #include "base/choose.h"
 #include "base/leading_hash.h"
-#include "base/packed_columns.h"
+#include "base/unset.h"
 #include "rows/sort.h"
 
 namespace chunkwise::rows {

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/row_packer.h"
 #include "rows/group_order.h"
 #include "rows/sort.h"
 
@@ -11,9 +12,14 @@ namespace chunkwise::rows {
 namespace {
 
 template <class T>
+T* room_for(packed::Unset<uint64_t>& room, size_t count) {
+  return reinterpret_cast<T*>(packed::renew(room, count * sizeof(T) / sizeof(uint64_t) + 1));
+}
+
+template <class T>
 const T* gather(const void* array, std::span<const uint32_t> rows, packed::Unset<uint64_t>& room) {
-  T* __restrict const out =
-      reinterpret_cast<T*>(packed::renew(room, rows.size() * sizeof(T) / sizeof(uint64_t) + 1));
+  T* __restrict const out = room_for<T>(room, rows.size());
+#pragma unroll 4
   for (size_t i = 0; i < rows.size(); ++i) {
     out[i] = static_cast<const T*>(array)[rows[i]];
   }
@@ -25,18 +31,17 @@ const T* gather(const void* array, std::span<const uint32_t> rows, packed::Unset
 OrderedRows::OrderedRows(Schema schema)
     : schema_(std::move(schema)),
       columns_(schema_.columns.size()),
-      decimals_(columns_.size()),
       entries_(columns_.size()),
       ranked_(columns_.size()) {}
 
-void OrderedRows::open(std::vector<PackedView> batches, bool sorted) {
+void OrderedRows::open(std::span<const PackedView> batches, bool sorted) {
   thread_local uint64_t last_id = 0;
   id_ = ++last_id;
-  batches_ = std::move(batches);
-  size_ = count_rows(schema_, batches_);
+  reader_.open(batches);
+  size_ = reader_.size();
   is_unpacked_.assign(columns_.size(), false);
   std::ranges::for_each(entries_, [](auto& entries) { entries.clear(); });
-  std::ranges::for_each(decimals_, &ColumnData::clear);
+  has_words_.assign(columns_.size(), std::nullopt);
   keys_.columns.clear();
   order_.clear();
   if (sorted) return;
@@ -58,7 +63,7 @@ void OrderedRows::merge_entries(ColumnIndex index) {
   std::inclusive_scan(dictionary_.lengths.begin(), dictionary_.lengths.end(),
                       column.offsets.begin() + 1);
   spare_text_.resize(dictionary_.text_bytes + sizeof(packed::TextRef));
-  dictionary_.copy_texts(spare_text_.data());
+  packed::copy_texts(dictionary_.entries, spare_text_.data());
   column.text.assign(spare_text_, 0, dictionary_.text_bytes);
   entries_[index].clear();
 }
@@ -66,17 +71,15 @@ void OrderedRows::merge_entries(ColumnIndex index) {
 const ColumnData& OrderedRows::column(ColumnIndex index) {
   ColumnData& column = columns_[index];
   if (is_unpacked_[index]) return column;
-  unpack_column(column, schema_, index, batches_);
+  reader_.read(index, column);
   is_unpacked_[index] = true;
   return column;
 }
 
-const ColumnData* OrderedRows::decimal_words(ColumnIndex index) {
-  ColumnData& words = decimals_[index];
-  if (!words.values.empty()) return &words;
-  if (!packed::has_decimal_words(schema_, index, batches_)) return nullptr;
-  packed::unpack_decimals(words, schema_, index, batches_);
-  return &words;
+bool OrderedRows::has_decimal_words(ColumnIndex index) {
+  std::optional<bool>& known = has_words_[index];
+  if (!known) known = std::ranges::count(schema_.key, index) == 0 && reader_.has_decimal_words(index);
+  return *known;
 }
 
 bool OrderedRows::has_few_texts(ColumnIndex index) {
@@ -90,29 +93,42 @@ bool OrderedRows::has_few_texts(ColumnIndex index) {
 }
 
 // A whole column is gathered at once, while it is in the cache.
+ColumnView OrderedRows::in_key_order(ColumnIndex index, bool as_words) {
+  Ranked& own = ranked_[index][as_words ? 1 : 0];
+  const Column& field = schema_.columns[index];
+  const bool has_texts = !as_words && is_text(field.type);
+  const auto place = [&]<class T>(const T* unpacked, packed::Unset<uint64_t>& room, auto read) {
+    if (unpacked == nullptr) {
+      T* const fresh = room_for<T>(order_.empty() ? room : spare_, size_);
+      (reader_.*read)(index, fresh);
+      unpacked = fresh;
+    }
+    return order_.empty() ? unpacked : gather<T>(unpacked, order_, room);
+  };
+  ColumnView view{.decimal_words = as_words};
+  if (has_texts || (is_unpacked_[index] && !as_words)) view = column(index).view();
+  if (field.nullable) view.nulls = place(view.nulls, own.nulls, &packed::RowReader::read_nulls);
+  if (has_texts) {
+    view.dictionary_id = id_;
+    if (!order_.empty()) view.values = gather<uint32_t>(view.values, order_, own.values);
+  } else if (field.type == ColumnType::kBool) {
+    view.values = place(static_cast<const uint8_t*>(view.values), own.values,
+                        &packed::RowReader::read_bools);
+  } else {
+    view.values = place(static_cast<const uint64_t*>(view.values), own.values,
+                        &packed::RowReader::read_words);
+  }
+  return view;
+}
+
 std::optional<ColumnView> OrderedRows::ranked(ColumnIndex index, bool as_words) {
   Ranked& own = ranked_[index][as_words ? 1 : 0];
   if (own.id == id_) return own.view;
   const bool has_texts = !as_words && is_text(schema_.columns[index].type);
-  const bool stays = order_.empty() || has_texts || is_unpacked_[index];
-  if (!as_words && !stays) unpack_column(spare_, schema_, index, batches_);
-  const ColumnData& from = as_words ? *decimal_words(index) : stays ? column(index) : spare_;
   const bool is_too_many = has_texts && !order_.empty() && !has_few_texts(index);
+  own.view = is_too_many ? std::nullopt : std::optional(in_key_order(index, as_words));
   own.id = id_;
-  if (is_too_many) return own.view = std::nullopt;
-  ColumnView view = from.view();
-  view.dictionary_id = has_texts ? id_ : 0;
-  view.decimal_words = as_words;
-  if (order_.empty()) return own.view = view;
-  if (from.nullable) view.nulls = gather<uint8_t>(view.nulls, order_, own.nulls);
-  if (from.type == ColumnType::kBool) {
-    view.values = gather<uint8_t>(view.values, order_, own.values);
-  } else if (has_texts) {
-    view.values = gather<uint32_t>(view.values, order_, own.values);
-  } else {
-    view.values = gather<uint64_t>(view.values, order_, own.values);
-  }
-  return own.view = view;
+  return own.view;
 }
 
 std::span<const packed::TextRef> OrderedRows::entries(ColumnIndex index) {
@@ -142,16 +158,11 @@ uint32_t OrderedRows::rank_of(const Key& key) {
 }
 
 std::vector<PackedRows> OrderedRows::pack(uint32_t most) {
-  if (order_.empty()) {
-    order_.resize(size_);
-    std::iota(order_.begin(), order_.end(), 0);
+  ColumnBatch all{size_};
+  for (const ColumnIndex index : schema_.all_columns()) {
+    all.columns.push_back(in_key_order(index, has_decimal_words(index)));
   }
-  const auto column_at = [this](ColumnIndex index) -> const ColumnData& {
-    const bool is_key = std::ranges::count(schema_.key, index) > 0;
-    const ColumnData* const words = is_key ? nullptr : decimal_words(index);
-    return words != nullptr ? *words : column(index);
-  };
-  return pack_evenly(schema_, column_at, order_, (size_ + uint64_t{most} - 1) / most, &keys());
+  return pack_evenly(schema_, all, (size_ + uint64_t{most} - 1) / most, /*is_sorted=*/true);
 }
 
 RowWindow::RowWindow(std::span<const ColumnIndex> columns) {
@@ -164,9 +175,7 @@ const ColumnBatch& RowWindow::show(OrderedRows& rows, uint32_t rank, uint32_t co
   batch_.size = count;
   batch_.columns.resize(rows.schema().columns.size());
   for (Shown& shown : shown_) {
-    const bool may_have_words =
-        allows_decimal_words_ && std::ranges::count(rows.schema().key, shown.index) == 0;
-    const bool as_words = may_have_words && rows.decimal_words(shown.index) != nullptr;
+    const bool as_words = allows_decimal_words_ && rows.has_decimal_words(shown.index);
     ColumnView& view = batch_.columns[shown.index];
     const std::optional<ColumnView> all = rows.ranked(shown.index, as_words);
     if (!all) {
@@ -189,7 +198,7 @@ ColumnView RowWindow::copy_texts(OrderedRows& rows, std::span<const uint32_t> or
   const auto& lengths = dictionary_.lengths;
   *packed::renew(shown.offsets, lengths.size() + 1) = 0;
   std::inclusive_scan(lengths.begin(), lengths.end(), shown.offsets.begin() + 1);
-  dictionary_.copy_texts(
+  packed::copy_texts(dictionary_.entries,
       packed::renew(shown.text, dictionary_.text_bytes + sizeof(packed::TextRef)));
   std::swap(shown.codes, dictionary_.codes);
   return {shown.codes.data(),

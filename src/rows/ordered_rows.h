@@ -4,8 +4,7 @@
 
 #include <array>
 
-#include "base/packed_columns.h"
-#include "base/packed_rows.h"
+#include "base/row_reader.h"
 
 namespace chunkwise::rows {
 
@@ -13,9 +12,10 @@ namespace chunkwise::rows {
 class OrderedRows {
  public:
   explicit OrderedRows(Schema schema);
+  OrderedRows(const OrderedRows&) = delete;
 
   // Their bytes must stay until the next call. If they are `sorted`, each follows the one before.
-  void open(std::vector<PackedView> batches, bool sorted);
+  void open(std::span<const PackedView> batches, bool sorted);
 
   const Schema& schema() const { return schema_; }
   // It differs from that of any other rows that this thread has opened.
@@ -23,8 +23,7 @@ class OrderedRows {
   uint32_t size() const { return size_; }
   // In the batches' order.
   const ColumnData& column(ColumnIndex index);
-  // A decimal column's words (decimal_word.h) as ints, or null if it has only text.
-  const ColumnData* decimal_words(ColumnIndex index);
+  bool has_decimal_words(ColumnIndex index);
   // Those of a text column's dictionary.
   std::span<const packed::TextRef> entries(ColumnIndex index);
   // The column, or its decimal words, in key order. None for texts that are too many for an engine
@@ -49,19 +48,20 @@ class OrderedRows {
   };
 
   const ColumnBatch& keys();
+  ColumnView in_key_order(ColumnIndex index, bool as_words);
   bool has_few_texts(ColumnIndex index);
   void merge_entries(ColumnIndex index);
 
   const Schema schema_;
-  std::vector<PackedView> batches_;
+  packed::RowReader reader_{schema_};
   uint64_t id_ = 0;
   uint32_t size_ = 0;
   std::vector<ColumnData> columns_;
   std::vector<bool> is_unpacked_;
-  std::vector<ColumnData> decimals_;                     // Empty until they are asked for.
+  std::vector<std::optional<bool>> has_words_;  // By column.
   std::vector<packed::Unset<packed::TextRef>> entries_;  // By column, once they are asked for.
   std::vector<std::array<Ranked, 2>> ranked_;            // By column: itself, and its words.
-  ColumnData spare_;
+  packed::Unset<uint64_t> spare_;
   ColumnBatch keys_;
   std::vector<uint32_t> order_;
   packed::TextDictionary dictionary_;

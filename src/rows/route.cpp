@@ -367,13 +367,6 @@ void route_by_hash(const Schema& schema, const ColumnBatch& rows, std::span<cons
 
 }  // namespace
 
-std::span<const ColumnIndex> columns_to_route(const Schema& schema, std::span<const Key> cuts) {
-  return std::span(schema.key)
-      .first(cuts.empty()               ? 0
-             : are_hashes(schema, cuts) ? 1
-                                        : schema.key.size());
-}
-
 void route(const Schema& schema, const ColumnBatch& rows, std::span<const Key> cuts,
            std::span<uint32_t> hands) {
   if (cuts.empty()) {

@@ -5,9 +5,6 @@
 
 namespace chunkwise::rows {
 
-// Those that route() reads.
-std::span<const ColumnIndex> columns_to_route(const Schema& schema, std::span<const Key> cuts);
-
 // A row's hand is the number of cuts at or below its key.
 void route(const Schema& schema, const ColumnBatch& rows, std::span<const Key> cuts,
            std::span<uint32_t> hands);

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/leading_hash.h"
 #include "base/probe.h"
+#include "base/row_reader.h"
 #include "base/size_cap.h"
 #include "base/vector_clones.h"
 #include "rows/deal.h"
@@ -25,12 +26,12 @@ constexpr SizeCap kLeastRows{1024};
 constexpr SizeCap kRowsWorthHalving{1024};
 constexpr uint64_t kMostBuckets = 256;
 constexpr uint64_t kLeastBuckets = 4;
-// The room for the buckets' blocks stays in the cache, and is not far more than a portion's own.
-constexpr uint64_t kMostColumnsOfAllBuckets = 2048;
-constexpr uint64_t kLeastRowsPerBucket = 8;
+constexpr uint64_t kLeastRowsPerBucket = 16;
 constexpr uint64_t kRowsPerLastBucket = 256;
-constexpr uint64_t kBatchBytes = 1 << 20;
-constexpr uint64_t kMostHeldBytes = 6 << 20;
+// These are unpacked. A batch has less than the first two together.
+constexpr uint64_t kFullBucketBytes = 512 << 10;
+constexpr uint64_t kBytesToDeal = 1 << 20;
+constexpr size_t kMostRowBytes = 4096;
 constexpr size_t kSampledPerBucket = 8;
 // Rows are nearly in order unless a sample falls at least this often.
 constexpr size_t kSampledPerFall = 16;
@@ -122,28 +123,98 @@ CW_VECTOR_CLONES void take_high_bits(const int64_t* hashes, size_t count, int bi
   }
 }
 
+size_t longest_row(const RecordBatch& rows) {
+  size_t bytes = 0;
+  for (const ColumnData& column : rows.columns) {
+    uint32_t longest = 0;
+    for (size_t i = 1; i < column.offsets.size(); ++i) {
+      longest = std::max(longest, column.offsets[i] - column.offsets[i - 1]);
+    }
+    bytes += sizeof(uint64_t) + longest;
+  }
+  return bytes;
+}
+
+// Their dictionaries are joined as they are.
+void append_all(ColumnData& column, const ColumnData& more) {
+  const size_t known = column.values.size();
+  column.values += more.values;
+  column.nulls += more.nulls;
+  if (!is_text(column.type)) return;
+  const uint32_t entries = column.offsets.size() - 1;
+  for (uint32_t& code : std::span(reinterpret_cast<uint32_t*>(column.values.data() + known),
+                                  more.values.size() / sizeof(uint32_t))) {
+    code += entries;
+  }
+  const uint32_t shift = column.offsets.back() - more.offsets.front();
+  column.text.resize(column.offsets.back());
+  column.text.append(more.text, more.offsets.front());
+  column.offsets.insert(column.offsets.end(), more.offsets.begin() + 1, more.offsets.end());
+  for (uint32_t& offset : std::span(column.offsets).subspan(entries + 1)) {
+    offset += shift;
+  }
+}
+
+bool are_enough(const RecordBatch& rows) {
+  return rows.size >= packed::kRowsToDeal || rows.byte_size() >= kBytesToDeal;
+}
+
 }  // namespace
 
-bool RunDealer::add(RecordBatch& rows, bool are_last, std::vector<PackedRows>& batches) {
-  if (schema_.key.empty() || (!hands_ && rows.size < kLeastRows) ||
-      !can_be_hashed(schema_.columns[schema_.key[0]].type) || !Hands::can_take(schema_, rows)) {
-    return false;
+void RunDealer::add(RecordBatch rows, bool are_last) {
+  const bool can_join =
+      !are_enough(rows) &&
+      std::ranges::equal(waiting_.columns, rows.columns, {}, &ColumnData::type, &ColumnData::type);
+  if (waiting_.size > 0 && !can_join) deal(/*are_last=*/false);
+  wait(std::move(rows));
+  if (are_enough(waiting_)) deal(are_last);
+}
+
+void RunDealer::wait(RecordBatch rows) {
+  if (waiting_.size == 0) {
+    waiting_ = std::move(rows);
+    return;
   }
-  if (!hands_ || !deal(rows)) {
-    finish(batches);
-    if (!choose_buckets(rows, are_last)) return false;
-    hands_.emplace(schema_, rows, cuts_.size() + 1);
-    CW_CHECK(deal(rows));
+  for (size_t i = 0; i < rows.columns.size(); ++i) {
+    append_all(waiting_.columns[i], rows.columns[i]);
+  }
+  waiting_.size += rows.size;
+}
+
+void RunDealer::deal(bool are_last) {
+  const RecordBatch rows = std::exchange(waiting_, {});
+  if (longest_row(rows) > kMostRowBytes || (!packer_ && !choose_buckets(rows, are_last))) {
+    std::ranges::move(pack_in_order(schema_, rows, /*is_sorted=*/false),
+                      std::back_inserter(batches_));
+    return;
   }
   CW_PROBE("rows were dealt by their writer");
-  if (hands_->held_bytes() > kMostHeldBytes) finish(batches);
-  return true;
+  if (!packer_) packer_.emplace(schema_, cuts_.size() + 1);
+  const ColumnBatch view = packed::view_to_pack(schema_, rows);
+  find_buckets(view);
+  packer_->open(view);
+  const size_t steps =
+      std::max({size_t{1}, rows.size / packed::kRowsToDeal, rows.byte_size() / kBytesToDeal});
+  for (size_t step = 1, first = 0; step <= steps; first = rows.size * step++ / steps) {
+    const auto buckets = std::span(buckets_).subspan(first, rows.size * step / steps - first);
+    if (!buckets.empty()) packer_->deal(first, buckets);
+    size_t used = 0;
+    for (size_t bucket = 0; bucket <= cuts_.size(); ++bucket) {
+      used += packer_->hand(bucket).size > 0 ? 1 : 0;
+    }
+    has_few_keys_ = used <= kMostBuckets / 2;
+    for (size_t bucket = 0; bucket <= cuts_.size(); ++bucket) {
+      if (packer_->hand(bucket).plain_bytes >= kFullBucketBytes) take(bucket, bucket);
+    }
+  }
 }
 
 bool RunDealer::choose_buckets(const RecordBatch& rows, bool are_last) {
-  const uint64_t wanted =
-      std::min(rows.size / (are_last ? kRowsPerLastBucket : kLeastRowsPerBucket),
-               kMostColumnsOfAllBuckets / rows.columns.size());
+  if (schema_.key.empty() || rows.size < kLeastRows ||
+      !can_be_hashed(schema_.columns[schema_.key[0]].type)) {
+    return false;
+  }
+  const uint64_t wanted = rows.size / (are_last ? kRowsPerLastBucket : kLeastRowsPerBucket);
   const uint64_t count = std::bit_floor(std::clamp(wanted, kLeastBuckets, kMostBuckets));
   const Column& column = schema_.columns[schema_.key[0]];
   const size_t sampled = column.is_hashed ? kMostBuckets : count * kSampledPerBucket;
@@ -171,52 +242,49 @@ bool RunDealer::choose_buckets(const RecordBatch& rows, bool are_last) {
   return !cuts_.empty();
 }
 
-bool RunDealer::deal(RecordBatch& rows) {
+void RunDealer::find_buckets(const ColumnBatch& rows) {
   packed::renew(buckets_, rows.size);
-  if (schema_.is_hashed()) {
-    const ColumnData& leading = rows.columns[schema_.key[0]];
-    packed::renew(hashes_, rows.size);
-    find_leading_hashes(leading.type, leading.view(), hashes_);
-    take_high_bits(hashes_.data(), rows.size, std::bit_width(cuts_.size()), buckets_.data());
-  } else {
-    route(schema_, rows.view(schema_), cuts_, buckets_);
-  }
-  return hands_->add(rows, buckets_);
+  if (!schema_.is_hashed()) return route(schema_, rows, cuts_, buckets_);
+  const ColumnIndex leading = schema_.key[0];
+  packed::renew(hashes_, rows.size);
+  find_leading_hashes(schema_.columns[leading].type, rows.columns[leading], hashes_);
+  take_high_bits(hashes_.data(), rows.size, std::bit_width(cuts_.size()), buckets_.data());
 }
 
 void RunDealer::finish(std::vector<PackedRows>& batches) {
-  if (!hands_) return;
-  const auto is_used = [&](size_t bucket) { return hands_->rows_in(bucket, bucket + 1) > 0; };
-  const size_t used = std::ranges::count_if(std::views::iota(size_t{0}, cuts_.size() + 1), is_used);
-  has_few_keys_ = used <= kMostBuckets / 2;
-  take(0, cuts_.size(), batches);
-  hands_.reset();
+  if (waiting_.size > 0) deal(/*are_last=*/true);
+  if (packer_) take(0, cuts_.size());
+  packer_.reset();
+  std::ranges::move(std::exchange(batches_, {}), std::back_inserter(batches));
 }
 
-void RunDealer::take(size_t first, size_t last, std::vector<PackedRows>& batches) {
-  const uint64_t rows = hands_->rows_in(first, last + 1);
-  const uint64_t most_rows = kBatchBytes / hands_->most_row_bytes();
+void RunDealer::take(size_t first, size_t last) {
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+  for (size_t bucket = first; bucket <= last; ++bucket) {
+    rows += packer_->hand(bucket).size;
+    bytes += packer_->hand(bucket).plain_bytes;
+  }
   if (rows == 0) return;
-  if (first < last && rows >= std::min<uint64_t>(kRowsWorthHalving, most_rows)) {
+  if (first < last && (rows >= kRowsWorthHalving || bytes >= kFullBucketBytes)) {
     const size_t cut = std::min_element(&depths_[first], depths_.data() + last) - depths_.data();
-    take(first, cut, batches);
-    return take(cut + 1, last, batches);
+    take(first, cut);
+    return take(cut + 1, last);
   }
-  const size_t known = batches.size();
-  hands_->take(first, last + 1, most_rows, batches);
-  for (PackedRows& batch : std::span(batches).subspan(known)) {
-    if (first > 0) batch.within.begin = cuts_[first - 1];
-    if (last < cuts_.size()) batch.within.end = cuts_[last];
-    if (has_few_keys_ && first == last) narrow_to_one_key(batch);
-  }
+  PackedRows& batch = batches_.emplace_back(packer_->take(first, last + 1));
+  if (first > 0) batch.within.begin = cuts_[first - 1];
+  if (last < cuts_.size()) batch.within.end = cuts_[last];
+  if (has_few_keys_ && first == last) narrow_to_one_key(batch);
 }
 
 // Nodes can then cut a hot key's rows by position, between its runs, without reading them.
 void RunDealer::narrow_to_one_key(PackedRows& batch) {
   if (schema_.key.size() != 2 || schema_.columns[schema_.key[1]].type != ColumnType::kInt) return;
+  packed::RowReader reader(schema_);
+  reader.open(std::array{batch.view()});
   const auto unpacked = [&](ColumnIndex index) {
     ColumnData column;
-    unpack_column(column, schema_, index, std::array{batch.view()});
+    reader.read(index, column);
     return column;
   };
   const auto extremes = [&](const ColumnData& column) {
@@ -224,7 +292,9 @@ void RunDealer::narrow_to_one_key(PackedRows& batch) {
         std::span(reinterpret_cast<const int64_t*>(column.values.data()), batch.size));
   };
   const ColumnData leading = unpacked(schema_.key[0]);
-  if (is_text(leading.type) ? leading.view().dictionary_size != 1
+  const ColumnView texts = leading.view();
+  const auto is_other = [&](uint32_t code) { return texts.entry(code) != texts.entry(0); };
+  if (is_text(leading.type) ? std::ranges::any_of(std::views::iota(0U, texts.dictionary_size), is_other)
                             : extremes(leading).min != extremes(leading).max) {
     return;
   }

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "rows/hands.h"
+#include "base/row_packer.h"
 
 namespace chunkwise::rows {
 
@@ -13,24 +13,28 @@ class RunDealer {
  public:
   explicit RunDealer(const Schema& schema) : schema_(schema) {}
 
-  // False if they are too few, nearly in order, or have no such key. `rows` are as pack_evenly
-  // takes them, and are used up otherwise. With `are_last`, finish() follows.
-  bool add(RecordBatch& rows, bool are_last, std::vector<PackedRows>& batches);
+  // `rows` are as pack_in_order takes them. They stay undealt if they are very few, very long, nearly
+  // in order, or have no such key.
+  void add(RecordBatch rows, bool are_last);
   void finish(std::vector<PackedRows>& batches);
 
  private:
+  void wait(RecordBatch rows);
+  void deal(bool are_last);
   bool choose_buckets(const RecordBatch& rows, bool are_last);
-  bool deal(RecordBatch& rows);
+  void find_buckets(const ColumnBatch& rows);
   void narrow_to_one_key(PackedRows& batch);
-  void take(size_t first, size_t last, std::vector<PackedRows>& batches);
+  void take(size_t first, size_t last);
 
   const Schema& schema_;
+  RecordBatch waiting_;  // Until they are enough to give each bucket a fair chunk.
   std::vector<Key> cuts_;
   std::vector<int> depths_;  // By cut: how many bits the keys on its two sides share.
   packed::Unset<int64_t> hashes_;
   packed::Unset<uint32_t> buckets_;
-  std::optional<Hands> hands_;
+  std::optional<packed::RowPacker> packer_;
   bool has_few_keys_ = false;
+  std::vector<PackedRows> batches_;
 };
 
 }  // namespace chunkwise::rows

@@ -264,12 +264,9 @@ void RunMaker::add_rows(const Output& output, const CallTable& calls, bool are_l
     run.ends = extend_ends(std::move(run.ends), std::move(ends));
   }
   if (!run.dealer) run.dealer = std::make_shared<rows::RunDealer>(output.schema);
-  const size_t sketches = run.rows.hashes.size();
-  if (!run.is_sorted) append_sketches(run.rows.hashes, output.schema, *made);
-  if (run.is_sorted || !run.dealer->add(*made, are_last, run.rows.batches)) {
-    run.rows.hashes.resize(sketches);
-    run.rows.add(*made, run.is_sorted);
-  }
+  if (run.is_sorted) return run.rows.add(*made, /*is_sorted=*/true);
+  append_sketches(run.rows.hashes, output.schema, *made);
+  run.dealer->add(std::move(*made), are_last);
   if (are_last) run.dealer->finish(run.rows.batches);
 }
 

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/row_reader.h"
 #include "io/error_code.h"
 #include "io/make_env.h"
 #include "io/scratch_folder.h"
@@ -37,7 +38,9 @@ class SpilledRows : public testing::Test {
 
   void expect_only_the_second_lost() {
     ColumnData column;
-    unpack_column(column, schema, 0, std::array{parcels[0].view()});
+    packed::RowReader reader(schema);
+    reader.open(std::array{parcels[0].view()});
+    reader.read(0, column);
     EXPECT_TRUE(column.values == rows.columns[0].values);
     EXPECT_EQ(error_code_of([&] { parcels[1].view(); }), ErrorCode::kScratchLost);
   }

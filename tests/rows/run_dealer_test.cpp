@@ -75,8 +75,7 @@ std::vector<PackedRows> write_run(Writer& writer, size_t portions, uint64_t keys
   RunDealer dealer(writer.schema);
   std::vector<PackedRows> batches;
   for (size_t i = 0; i < portions; ++i) {
-    RecordBatch rows = writer.portion(4096, keys);
-    EXPECT_TRUE(dealer.add(rows, i + 1 == portions, batches));
+    dealer.add(writer.portion(4096, keys), i + 1 == portions);
   }
   dealer.finish(batches);
   return batches;
@@ -160,19 +159,22 @@ TEST(RunDealer, SaysWhichPositionsABucketOfOneKeyHas) {
 
 TEST(RunDealer, LeavesRowsThatAreFewOrInOrderOrHuge) {
   Writer writer(ColumnType::kInt, /*is_hashed=*/false, 1);
-  RunDealer dealer(writer.schema);
-  std::vector<PackedRows> batches;
-  RecordBatch few = writer.portion(100, 1000);
-  EXPECT_FALSE(dealer.add(few, false, batches));
+  const auto is_dealt = [&](RecordBatch rows) {
+    RunDealer dealer(writer.schema);
+    std::vector<PackedRows> batches;
+    dealer.add(std::move(rows), /*are_last=*/true);
+    dealer.finish(batches);
+    return batches.at(0).within != KeyInterval();
+  };
+  EXPECT_TRUE(is_dealt(writer.portion(4096, 1000)));
+  EXPECT_FALSE(is_dealt(writer.portion(100, 1000)));
   RecordBatch rising = writer.portion(4096, 1000);
   rising.columns[kKey].values = rising.columns[kPosition].values;
-  EXPECT_FALSE(dealer.add(rising, false, batches));
+  EXPECT_FALSE(is_dealt(rising));
   RecordBatch huge = writer.portion(4096, 1000);
   huge.columns[kManyTexts].text.append(1 << 20, 'x');
   huge.columns[kManyTexts].offsets.back() += 1 << 20;
-  EXPECT_FALSE(dealer.add(huge, false, batches));
-  dealer.finish(batches);
-  EXPECT_TRUE(batches.empty());
+  EXPECT_FALSE(is_dealt(huge));
 }
 
 }  // namespace
