@@ -26,43 +26,63 @@ inline void require(bool is_sound) {
     refuse_rows();
 }
 
-// Is given its lanes in turn, and then writes the rows. It keeps its memory for the next ones.
-class NarrowWriter {
- public:
-  // Rows that `keep_order` are written by append(), and may hold their numbers' differences.
-  void begin(size_t rows, bool keep_order);
-  // For the next lane's numbers, if they are nowhere else.
-  uint64_t* room() { return renew(numbers_, rows_); }
-  void add(const uint64_t* numbers, Meaning meaning = Meaning::kInt);
+// What a lane's numbers count.
+enum class Unit : uint8_t { kOnes, kCents, kThousands, kMillions };
 
-  void append(Bytes& out);
+// The largest unit, up to `most`, in which all are whole. Unless that is kOnes, `numbers` then
+// points into `counts`.
+Unit to_units(const uint64_t*& numbers, size_t count, Meaning meaning, Unit most,
+              Unset<uint64_t>& counts);
 
-  // Moves each row to its hand. `sizes` says how many each gets.
-  void deal(std::span<const uint32_t> hands, std::span<const uint32_t> sizes);
-  void append_hand(size_t hand, size_t size, Bytes& out) const;
+// Of signed numbers.
+struct Range {
+  uint64_t span() const { return static_cast<uint64_t>(greatest) - static_cast<uint64_t>(least); }
 
- private:
-  uint64_t* plane(size_t index) { return planes_[index].data(); }
-  size_t row_bytes() const { return (bits_ + 7) / 8; }
-
-  size_t rows_ = 0;
-  bool keeps_order_ = false;
-  size_t bits_ = 0;
-  Bytes lanes_;                         // Their description.
-  std::vector<Unset<uint64_t>> planes_;  // Each has one word of every row.
-  Unset<uint64_t> numbers_;
-  Unset<uint64_t> cents_;
-  Unset<uint64_t> differences_;
-  Unset<char> out_;
-  std::vector<char*> ends_;  // By hand.
+  int64_t least = INT64_MAX;
+  int64_t greatest = INT64_MIN;
 };
 
+Range range_of(const uint64_t* numbers, size_t count);
+
 struct Lane {
+  // Puts it after a row's first `row_bits`, which then include it.
+  void follow(uint32_t& row_bits);
+  void describe(Bytes& out) const;
+
   uint64_t base = 0;
   uint64_t before = 0;  // The number to which the first difference is added.
   uint32_t offset = 0;  // In bits.
   uint8_t bits = 0;
-  uint8_t form = 0;
+  Unit unit = Unit::kOnes;
+  bool has_differences = false;
+};
+
+// Rows that are being made. Each *plane* has one word of every row.
+class Planes {
+ public:
+  // Lanes come in turn.
+  void place(const Lane& lane, const uint64_t* numbers, size_t count);
+  const uint64_t* operator[](size_t word) const { return planes_[word].data(); }
+
+ private:
+  std::vector<Unset<uint64_t>> planes_;
+};
+
+// Writes rows in their order, so that a lane may hold differences. It is given the lanes in turn.
+class NarrowWriter {
+ public:
+  void begin(size_t rows);
+  void add(const uint64_t* numbers, Meaning meaning = Meaning::kInt);
+  void append(Bytes& out);
+
+ private:
+  size_t rows_ = 0;
+  uint32_t bits_ = 0;
+  Bytes lanes_;  // Their description.
+  Planes planes_;
+  Unset<uint64_t> counts_;
+  Unset<uint64_t> differences_;
+  Unset<char> out_;
 };
 
 struct NarrowRows {
@@ -90,8 +110,6 @@ class Reader {
   bool is_at_end() const { return rest_.empty(); }
 
  private:
-  uint64_t read_signed(size_t bytes);
-
   std::string_view rest_;
 };
 

@@ -25,14 +25,12 @@ uint64_t width_of_row(const Schema& schema) {
 std::vector<PackedRows> pack_evenly(const Schema& schema, const ColumnBatch& rows, size_t count,
                                     bool is_sorted) {
   if (rows.size == 0) return std::vector<PackedRows>(count);
-  packed::RowPacker packer(schema);
-  packer.open(rows);
+  packed::OrderedPacker packer(schema, rows);
   std::vector<PackedRows> batches;
   for (size_t i = 1, begin = 0; i <= count; begin = rows.size * i++ / count) {
     const size_t end = rows.size * i / count;
-    // Sorted rows mostly stay where they are.
     PackedRows& batch =
-        batches.emplace_back(packer.pack(begin, end - begin, /*is_for_sending=*/!is_sorted));
+        batches.emplace_back(packer.pack(begin, end - begin, is_sorted));
     if (!is_sorted || begin == end) continue;
     Key last;
     append_key(batch.within.begin.bytes, schema, rows, begin);

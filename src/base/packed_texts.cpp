@@ -119,8 +119,8 @@ uint64_t TextWriter::append(std::span<const TextRef> texts, bool is_for_sending,
     bytes += lengths[i] = texts[i].size();
     longest = std::max(longest, lengths[i]);
   }
-  rows_.begin(texts.size(), /*keep_order=*/true);
-  uint64_t* const wide = rows_.room();
+  rows_.begin(texts.size());
+  uint64_t* const wide = renew(words_, texts.size());
   std::copy_n(lengths, texts.size(), wide);
   rows_.add(wide);
   if (is_for_sending && append_short(texts, longest, bytes, out)) return bytes;

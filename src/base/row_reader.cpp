@@ -66,9 +66,13 @@ void RowReader::open(std::span<const PackedView> batches) {
       for (size_t text = 0; text < row_texts_; ++text) {
         const uint64_t head = in.read_varint();
         const uint64_t count = head / kCodings;
-        require(count <= batch.size && (entries += count) <= batch.size * row_texts_);
-        entries_.push_back({count > 0 ? in.take(in.read_varint()) : std::string_view(),
-                            static_cast<uint32_t>(count), static_cast<Coding>(head % kCodings)});
+        require(count < UINT32_MAX && (entries += count) <= batch.plain_bytes / sizeof(uint32_t));
+        Entries& own = entries_.emplace_back(
+            Entries{count > 0 ? in.take(in.read_varint()) : std::string_view(),
+                    static_cast<uint32_t>(count), static_cast<Coding>(head % kCodings)});
+        if (own.coding != Coding::kApart) continue;
+        own.codes = in.read_rows({&own.lane, 1}, left);
+        require(own.codes.size == chunks_.back().rows.size);
       }
     }
     require(in.is_at_end());
@@ -145,6 +149,9 @@ void RowReader::read_texts(ColumnIndex index, ColumnData& column) {
     if (entries.coding == Coding::kDecimals || entries.coding == Coding::kInTurn) {
       require(count() - first == rows);
       std::iota(codes, codes + rows, first);
+    } else if (entries.coding == Coding::kApart) {
+      entries.codes.read(entries.lane, renew(numbers_, rows));
+      require(to_codes(numbers_.data(), rows, first, count(), codes));
     } else {
       require(to_codes(read_lane(chunk, values_lane(index)).data(), rows, first, count(), codes));
     }

@@ -38,6 +38,8 @@ class RowReader {
     std::string_view bytes;
     uint32_t count = 0;
     Coding coding = Coding::kGoesOn;
+    NarrowRows codes;  // With Coding::kApart, as is the next.
+    Lane lane;
   };
 
   struct Place {

@@ -17,8 +17,7 @@ namespace chunkwise::rows {
 namespace {
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
-// Fewer would hardly pay for their chunk's head.
-constexpr size_t kRowsPerChunk = 64;
+constexpr uint64_t kStepRows = 8192;
 
 double weight_of(std::span<const SampledKey> sample) {
   return std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(),
@@ -130,26 +129,27 @@ std::vector<PackedRows> deal(const Schema& schema, std::span<const PackedView> b
                              std::span<const Key> cuts, const RowFolds& folds) {
   std::vector<PackedRows> hands(cuts.size() + 1);
   packed::RowReader reader(schema);
-  packed::RowPacker packer(schema, hands.size());
-  // Rows are dealt while they are in the cache, unless all must meet to be folded.
-  const size_t step = std::max(packed::kRowsToDeal, kRowsPerChunk * hands.size());
+  std::optional<packed::DealingPacker> packer;
   RecordBatch rows;
   std::vector<uint32_t> places;
+  // Rows are dealt while they are in the cache, unless all must meet to be folded.
+  const uint64_t step = folds.by_tag.empty() && !cuts.empty() ? kStepRows : UINT64_MAX;
   while (!batches.empty()) {
-    reader.open(take_some(batches, folds.by_tag.empty() ? step : UINT64_MAX));
+    reader.open(take_some(batches, step));
     if (reader.size() == 0) continue;
     read_all(reader, schema, rows);
     places.resize(rows.size);
     route(schema, rows.view(schema), cuts, places);
     fold(schema, folds, hands.size(), rows, places);
-    packer.open(packed::view_to_pack(schema, rows));
-    for (size_t first = 0, count = 0; first < rows.size; first += count) {
-      count = rows.size - first < 2 * step ? rows.size - first : step;
-      packer.deal(first, std::span(places).subspan(first, count));
+    if (cuts.empty()) {
+      hands[0] = PackedRows::of(schema, rows);
+      break;
     }
+    if (!packer) packer.emplace(schema, hands.size());
+    packer->deal(packed::view_to_pack(schema, rows), places);
   }
-  for (size_t i = 0; i < hands.size(); ++i) {
-    hands[i] = packer.take(i, i + 1);
+  for (size_t i = 0; packer && i < hands.size(); ++i) {
+    hands[i] = packer->take(i, i + 1);
     if (hands[i].size > 0 && i > 0) hands[i].within.begin = cuts[i - 1];
     if (hands[i].size > 0 && i < cuts.size()) hands[i].within.end = cuts[i];
   }

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
 
-#include "base/text_coder.h"
+#include "base/text_ref.h"
 #include "base/word_hash.h"
 
 namespace chunkwise::rows {
@@ -178,11 +179,19 @@ void fold(const Schema& schema, const RowFolds& folds, size_t count, RecordBatch
           std::vector<uint32_t>& hands) {
   if (folds.by_tag.empty()) return;
   Folder folder(schema, folds, rows);
-  packed::Deal deal;
-  deal.set(hands, count);
+  std::vector<uint32_t> ends(count);
+  for (const uint32_t hand : hands) {
+    ++ends[hand];
+  }
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), uint32_t{0});
+  packed::Unset<uint32_t> order(rows.size);
+  for (uint32_t row = 0; const uint32_t hand : hands) {
+    order[ends[hand]++] = row++;
+  }
   int64_t credit = kTrialRows;  // The rows that it may yet look up in vain.
-  for (std::span rest = deal.order(); const uint32_t size : deal.sizes) {
-    const std::span own = std::exchange(rest, rest.subspan(size)).first(size);
+  for (uint32_t begin = 0; const uint32_t end : ends) {
+    const uint32_t size = end - begin;
+    const auto own = std::span(order).subspan(std::exchange(begin, end), size);
     if (size == 0) continue;
     // A large hand has a hot key, which is likely to fold.
     const bool is_tried = credit > 0 || size > 2 * (rows.size / count);

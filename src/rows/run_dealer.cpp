@@ -28,9 +28,10 @@ constexpr uint64_t kMostBuckets = 256;
 constexpr uint64_t kLeastBuckets = 4;
 constexpr uint64_t kLeastRowsPerBucket = 16;
 constexpr uint64_t kRowsPerLastBucket = 256;
-// These are unpacked. A batch has less than the first two together.
-constexpr uint64_t kFullBucketBytes = 512 << 10;
-constexpr uint64_t kBytesToDeal = 1 << 20;
+constexpr uint64_t kRowsToChoose = 16 << 10;
+// These are unpacked.
+constexpr uint64_t kFullBucketBytes = 768 << 10;
+constexpr uint64_t kBytesToChoose = 1 << 20;
 constexpr size_t kMostRowBytes = 4096;
 constexpr size_t kSampledPerBucket = 8;
 // Rows are nearly in order unless a sample falls at least this often.
@@ -156,7 +157,7 @@ void append_all(ColumnData& column, const ColumnData& more) {
 }
 
 bool are_enough(const RecordBatch& rows) {
-  return rows.size >= packed::kRowsToDeal || rows.byte_size() >= kBytesToDeal;
+  return rows.size >= kRowsToChoose || rows.byte_size() >= kBytesToChoose;
 }
 
 }  // namespace
@@ -167,7 +168,7 @@ void RunDealer::add(RecordBatch rows, bool are_last) {
       std::ranges::equal(waiting_.columns, rows.columns, {}, &ColumnData::type, &ColumnData::type);
   if (waiting_.size > 0 && !can_join) deal(/*are_last=*/false);
   wait(std::move(rows));
-  if (are_enough(waiting_)) deal(are_last);
+  if (packer_ || are_enough(waiting_)) deal(are_last);
 }
 
 void RunDealer::wait(RecordBatch rows) {
@@ -192,20 +193,15 @@ void RunDealer::deal(bool are_last) {
   if (!packer_) packer_.emplace(schema_, cuts_.size() + 1);
   const ColumnBatch view = packed::view_to_pack(schema_, rows);
   find_buckets(view);
-  packer_->open(view);
-  const size_t steps =
-      std::max({size_t{1}, rows.size / packed::kRowsToDeal, rows.byte_size() / kBytesToDeal});
-  for (size_t step = 1, first = 0; step <= steps; first = rows.size * step++ / steps) {
-    const auto buckets = std::span(buckets_).subspan(first, rows.size * step / steps - first);
-    if (!buckets.empty()) packer_->deal(first, buckets);
-    size_t used = 0;
-    for (size_t bucket = 0; bucket <= cuts_.size(); ++bucket) {
-      used += packer_->hand(bucket).size > 0 ? 1 : 0;
-    }
-    has_few_keys_ = used <= kMostBuckets / 2;
-    for (size_t bucket = 0; bucket <= cuts_.size(); ++bucket) {
-      if (packer_->hand(bucket).plain_bytes >= kFullBucketBytes) take(bucket, bucket);
-    }
+  packer_->deal(view, buckets_, [this] { take_full_buckets(); });
+}
+
+void RunDealer::take_full_buckets() {
+  const auto buckets = std::views::iota(size_t{0}, cuts_.size() + 1);
+  const auto is_used = [&](size_t bucket) { return packer_->rows_in(bucket) > 0; };
+  has_few_keys_ = std::ranges::count_if(buckets, is_used) <= int{kMostBuckets / 2};
+  for (const size_t bucket : buckets) {
+    if (packer_->bytes_in(bucket) >= kFullBucketBytes) take(bucket, bucket);
   }
 }
 
@@ -262,8 +258,8 @@ void RunDealer::take(size_t first, size_t last) {
   uint64_t rows = 0;
   uint64_t bytes = 0;
   for (size_t bucket = first; bucket <= last; ++bucket) {
-    rows += packer_->hand(bucket).size;
-    bytes += packer_->hand(bucket).plain_bytes;
+    rows += packer_->rows_in(bucket);
+    bytes += packer_->bytes_in(bucket);
   }
   if (rows == 0) return;
   if (first < last && (rows >= kRowsWorthHalving || bytes >= kFullBucketBytes)) {
@@ -293,8 +289,11 @@ void RunDealer::narrow_to_one_key(PackedRows& batch) {
   };
   const ColumnData leading = unpacked(schema_.key[0]);
   const ColumnView texts = leading.view();
-  const auto is_other = [&](uint32_t code) { return texts.entry(code) != texts.entry(0); };
-  if (is_text(leading.type) ? std::ranges::any_of(std::views::iota(0U, texts.dictionary_size), is_other)
+  const auto* const codes = static_cast<const uint32_t*>(texts.values);
+  const auto is_other = [&](uint32_t code) {
+    return code != codes[0] && texts.entry(code) != texts.entry(codes[0]);
+  };
+  if (is_text(leading.type) ? std::any_of(codes, codes + batch.size, is_other)
                             : extremes(leading).min != extremes(leading).max) {
     return;
   }

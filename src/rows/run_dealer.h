@@ -21,18 +21,19 @@ class RunDealer {
  private:
   void wait(RecordBatch rows);
   void deal(bool are_last);
+  void take_full_buckets();
   bool choose_buckets(const RecordBatch& rows, bool are_last);
   void find_buckets(const ColumnBatch& rows);
   void narrow_to_one_key(PackedRows& batch);
   void take(size_t first, size_t last);
 
   const Schema& schema_;
-  RecordBatch waiting_;  // Until they are enough to give each bucket a fair chunk.
+  RecordBatch waiting_;  // Until it is clear how many buckets they are worth.
   std::vector<Key> cuts_;
   std::vector<int> depths_;  // By cut: how many bits the keys on its two sides share.
   packed::Unset<int64_t> hashes_;
   packed::Unset<uint32_t> buckets_;
-  std::optional<packed::RowPacker> packer_;
+  std::optional<packed::DealingPacker> packer_;
   bool has_few_keys_ = false;
   std::vector<PackedRows> batches_;
 };

@@ -270,7 +270,7 @@ TEST(Rows, WhoseTextsShareAHashAreSortedAndDealtApart) {
     }
     const PackedRows packed = PackedRows::of(schema, rows);
     OrderedRows ordered(schema);
-    ordered.open({packed.view()}, /*sorted=*/false);
+    ordered.open(std::array{packed.view()}, /*sorted=*/false);
     const Sample sorted = thin(all_keys(schema, rows), rows.size);
     for (uint32_t rank = 0; rank < rows.size; ++rank) {
       ASSERT_TRUE(ordered.key_at(rank) == sorted[rank].key) << seed;
