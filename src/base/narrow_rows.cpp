@@ -1,7 +1,7 @@
 // The bytes are twice the number of rows, plus one if they are not padded to whole bytes; then each
-// lane's description; then the rows, lowest bit first. A description is the lane's bits. If the high
-// one of that byte is set, the lane's form follows, then its base, and then the number before its
-// first difference, if it has those.
+// lane's description; then the rows, lowest bit first. A description is the lane's bits. If the
+// high one of that byte is set, the lane's form follows, then its base, and then the number before
+// its first difference, if it has those.
 #include "base/narrow_rows.h"
 
 #include <algorithm>
@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/narrow_vectors.h"
 #include "base/vector_clones.h"
 
 namespace chunkwise::packed {
@@ -20,6 +21,8 @@ constexpr size_t kWord = sizeof(uint64_t);
 constexpr size_t kWordBits = 64;
 // Up to this width, one load reads a number from any bit of its first byte.
 constexpr size_t kMostUnalignedBits = 56;
+constexpr size_t kMostVarintBytes = 10;
+constexpr size_t kMostLaneBytes = 2 + kWord + kMostVarintBytes;
 constexpr uint8_t kHasForm = 0x80;
 
 // A form has the base's bytes, then the unit, and then whether it has differences.
@@ -98,28 +101,54 @@ CW_VECTOR_CLONES void multiply(uint64_t* numbers, size_t count, uint64_t factor)
   }
 }
 
-CW_VECTOR_CLONES Range measure(const uint64_t* numbers, size_t count) {
-  int64_t least = INT64_MAX;
-  int64_t greatest = INT64_MIN;
-  for (size_t i = 0; i < count; ++i) {
-    least = std::min(least, static_cast<int64_t>(numbers[i]));
-    greatest = std::max(greatest, static_cast<int64_t>(numbers[i]));
+constexpr size_t kAtOnce = 8;
+using Vector [[gnu::vector_size(kAtOnce * kWord)]] = int64_t;
+using UnsignedVector [[gnu::vector_size(kAtOnce * kWord)]] = uint64_t;
+
+// Gives the range of the numbers, and then of their differences if it is to find those. The first
+// number's difference is made up, so as not to widen that.
+template <size_t kRanges>
+[[gnu::always_inline]] inline void measure(const uint64_t* numbers, size_t count,
+                                           uint64_t* __restrict differences, Range* ranges) {
+  const uint64_t first = count > 1 ? numbers[1] - numbers[0] : 0;
+  if (kRanges > 1) differences[0] = first;
+  std::array least = {Vector{} + int64_t(numbers[0]), Vector{} + int64_t(first)};
+  std::array greatest = least;
+  const auto take = [&](size_t i, const UnsignedVector& some) __attribute__((always_inline)) {
+    least[i] = __builtin_elementwise_min(least[i], Vector(some));
+    greatest[i] = __builtin_elementwise_max(greatest[i], Vector(some));
+  };
+  for (size_t next = 1; count <= kAtOnce && next < count; ++next) {
+    take(0, UnsignedVector{} + numbers[next]);
+    if (kRanges > 1)
+      take(1, UnsignedVector{} + (differences[next] = numbers[next] - numbers[next - 1]));
   }
-  return {least, greatest};
+  for (size_t next = 1; count > kAtOnce && next < count; next += kAtOnce) {
+    // The last ones overlap those before them.
+    const size_t at = std::min(next, count - kAtOnce);
+    std::array<UnsignedVector, 2> some;  // NOLINT(*-member-init)
+    std::memcpy(some.data(), numbers + at, sizeof(Vector));
+    take(0, some[0]);
+    if (kRanges == 1) continue;
+    std::memcpy(&some[1], numbers + at - 1, sizeof(Vector));
+    some[1] = some[0] - some[1];
+    std::memcpy(differences + at, &some[1], sizeof(Vector));
+    take(1, some[1]);
+  }
+  for (size_t i = 0; i < kRanges; ++i) {
+    ranges[i] = {__builtin_reduce_min(least[i]), __builtin_reduce_max(greatest[i])};
+  }
 }
 
-// The first one is made up, so as not to widen their range.
-CW_VECTOR_CLONES void find_differences(const uint64_t* numbers, size_t count,
-                                       uint64_t* __restrict differences) {
-  differences[0] = numbers[1] - numbers[0];
-  for (size_t i = 1; i < count; ++i) {
-    differences[i] = numbers[i] - numbers[i - 1];
-  }
+CW_VECTOR_CLONES void measure_all(const uint64_t* numbers, size_t count, uint64_t* differences,
+                                  Range* ranges) {
+  differences != nullptr ? measure<2>(numbers, count, differences, ranges)
+                         : measure<1>(numbers, count, differences, ranges);
 }
 
 // Puts their distances from `base` at bit `shift` of `low`. What does not fit begins `high`.
 CW_VECTOR_CLONES void put_bits(const uint64_t* numbers, size_t count, uint64_t base, size_t shift,
-                            uint64_t* __restrict low, uint64_t* __restrict high) {
+                               uint64_t* __restrict low, uint64_t* __restrict high) {
   for (size_t i = 0; shift == 0 && i < count; ++i) {
     low[i] = numbers[i] - base;
   }
@@ -129,6 +158,26 @@ CW_VECTOR_CLONES void put_bits(const uint64_t* numbers, size_t count, uint64_t b
   for (size_t i = 0; high != nullptr && i < count; ++i) {
     high[i] = (numbers[i] - base) >> (kWordBits - shift);
   }
+}
+
+char* write_varint(char* out, uint64_t number) {
+  for (; number >= 0x80; number >>= 7) {
+    *out++ = static_cast<char>(number | 0x80);
+  }
+  *out++ = static_cast<char>(number);
+  return out;
+}
+
+char* describe(const Lane& lane, char* out) {
+  const uint64_t base = zigzag(lane.base);
+  const size_t bytes = (std::bit_width(base) + 7) / 8;
+  const size_t form =
+      bytes | size_t(lane.unit) << kUnitShift | (lane.has_differences ? kHasDifferences : 0);
+  *out++ = static_cast<char>(lane.bits | (form != 0 ? kHasForm : 0));
+  if (form == 0) return out;
+  *out++ = static_cast<char>(form);
+  std::memcpy(out, &base, sizeof base);
+  return lane.has_differences ? write_varint(out + bytes, zigzag(lane.before)) : out + bytes;
 }
 
 void write_unpadded(const uint64_t* rows, size_t count, size_t bits, char* out) {
@@ -150,10 +199,8 @@ void refuse_rows() {
 }
 
 void append_varint(Bytes& out, uint64_t number) {
-  for (; number >= 0x80; number >>= 7) {
-    out += static_cast<char>(number | 0x80);
-  }
-  out += static_cast<char>(number);
+  std::array<char, kMostVarintBytes> bytes{};
+  out.append(bytes.data(), write_varint(bytes.data(), number));
 }
 
 Unit to_units(const uint64_t*& numbers, size_t count, Meaning meaning, Unit most,
@@ -175,22 +222,14 @@ Unit to_units(const uint64_t*& numbers, size_t count, Meaning meaning, Unit most
 }
 
 Range range_of(const uint64_t* numbers, size_t count) {
-  return measure(numbers, count);
+  Range range;
+  measure_all(numbers, count, nullptr, &range);
+  return range;
 }
 
 void Lane::follow(uint32_t& row_bits) {
   offset = bits > kMostUnalignedBits ? (row_bits + 7) / 8 * 8 : row_bits;
   row_bits = offset + bits;
-}
-
-void Lane::describe(Bytes& out) const {
-  const uint64_t number = zigzag(base);
-  const size_t bytes = (std::bit_width(number) + 7) / 8;
-  const size_t form = bytes | size_t(unit) << kUnitShift | (has_differences ? kHasDifferences : 0);
-  out += static_cast<char>(bits | (form != 0 ? kHasForm : 0));
-  if (form != 0) out += static_cast<char>(form);
-  out.append(reinterpret_cast<const char*>(&number), bytes);
-  if (has_differences) append_varint(out, zigzag(before));
 }
 
 void Planes::place(const Lane& lane, const uint64_t* numbers, size_t count) {
@@ -211,68 +250,68 @@ void NarrowWriter::begin(size_t rows) {
 }
 
 void NarrowWriter::add(const uint64_t* numbers, Meaning meaning) {
-  Lane lane{.unit = to_units(numbers, rows_, meaning, Unit::kMillions, counts_)};
-  Range range = range_of(numbers, rows_);
-  if (range.span() > 1) {
-    find_differences(numbers, rows_, renew(differences_, rows_));
-    const Range steps = range_of(differences_.data(), rows_);
-    if (std::bit_width(steps.span()) < std::bit_width(range.span())) {
-      lane.has_differences = true;
-      lane.before = numbers[0] - differences_[0];
-      numbers = differences_.data();
-      range = steps;
-    }
-  }
-  lane.base = range.least;
-  lane.bits = std::bit_width(range.span());
+  const Unit unit = to_units(numbers, rows_, meaning, Unit::kMillions, counts_);
+  add_counts(numbers, unit);
+}
+
+void NarrowWriter::add_counts(const uint64_t* numbers, Unit unit) {
+  std::array<Range, 2> ranges;
+  measure_all(numbers, rows_, renew(differences_, rows_), ranges.data());
+  const bool differs = std::bit_width(ranges[1].span()) < std::bit_width(ranges[0].span());
+  const Range range = ranges[differs ? 1 : 0];
+  Lane& lane = lanes_.emplace_back(Lane{.base = static_cast<uint64_t>(range.least),
+                                        .before = numbers[0] - differences_[0],
+                                        .bits = static_cast<uint8_t>(std::bit_width(range.span())),
+                                        .unit = unit,
+                                        .has_differences = differs});
   lane.follow(bits_);
-  lane.describe(lanes_);
-  planes_.place(lane, numbers, rows_);
+  planes_.place(lane, differs ? differences_.data() : numbers, rows_);
+}
+
+void NarrowWriter::add_constant(uint64_t number, Unit unit) {
+  lanes_.push_back({.base = number, .unit = unit});
 }
 
 void NarrowWriter::append(Bytes& out) {
   const bool is_unpadded = bits_ <= kMostUnalignedBits && bits_ % 8 != 0;
-  append_varint(out, 2 * rows_ + (is_unpadded ? 1 : 0));
-  out += lanes_;
   const size_t width = (bits_ + 7) / 8;
   const size_t bytes = is_unpadded ? (rows_ * bits_ + 7) / 8 : rows_ * width;
-  char* const rows = renew(out_, bytes + kSlack);
+  char* rows = renew(out_, (1 + lanes_.size()) * kMostLaneBytes + bytes + kSlack);
+  rows = write_varint(rows, 2 * rows_ + (is_unpadded ? 1 : 0));
+  for (const Lane& lane : lanes_) {
+    rows = describe(lane, rows);
+  }
   if (is_unpadded) write_unpadded(planes_[0], rows_, bits_, rows);
   // A row's last word spills into the next row, so those words go first.
   for (size_t word = is_unpadded ? 0 : (width + kWord - 1) / kWord; word-- > 0;) {
     const uint64_t* const plane = planes_[word];
+#pragma unroll 4
     for (size_t row = 0, count = rows_; row < count; ++row) {
       std::memcpy(rows + row * width + word * kWord, plane + row, kWord);
     }
   }
-  out.append(rows, bytes);
+  out.append(out_.data(), rows + bytes - out_.data());
 }
 
-void NarrowRows::read(const Lane& lane, uint64_t* __restrict numbers) const {
+void NarrowRows::read_plainly(const Lane& lane, uint64_t* __restrict numbers) const {
   const uint64_t base = lane.base;
   const uint64_t mask = low_bits(lane.bits);
   const size_t count = size;
-  if (lane.bits == 0) {
-    std::fill_n(numbers, count, base);
-  } else if (row_bits % 8 == 0) {
-    const char* from = bytes + lane.offset / 8;
 #pragma unroll 4
-    for (size_t i = 0, width = row_bits / 8, shift = lane.offset % 8; i < count; ++i) {
-      numbers[i] = base + (load(from + i * width) >> shift & mask);
-    }
-  } else {
-#pragma unroll 4
-    for (size_t i = 0, bit = lane.offset, step = row_bits; i < count; ++i, bit += step) {
-      numbers[i] = base + (load(bytes + bit / 8) >> bit % 8 & mask);
-    }
+  for (size_t i = 0, bit = lane.offset, step = row_bits; i < count; ++i, bit += step) {
+    numbers[i] = base + (load(bytes + bit / 8) >> bit % 8 & mask);
   }
-  if (lane.has_differences) {
-    uint64_t last = lane.before;
+  if (!lane.has_differences) return;
+  uint64_t last = lane.before;
 #pragma unroll 8
-    for (size_t i = 0; i < count; ++i) {
-      numbers[i] = last += numbers[i];
-    }
+  for (size_t i = 0; i < count; ++i) {
+    numbers[i] = last += numbers[i];
   }
+}
+
+void NarrowRows::read(const Lane& lane, uint64_t* numbers) const {
+  const size_t count = size;
+  if (!read_with_vectors(*this, lane, numbers)) read_plainly(lane, numbers);
   if (lane.unit == Unit::kCents) from_cents(numbers, count);
   if (lane.unit > Unit::kCents) multiply(numbers, count, factor_of(lane.unit));
 }

@@ -14,6 +14,9 @@ namespace chunkwise::packed {
 // Whole words are read and written, and so up to this many bytes past the end.
 inline constexpr size_t kSlack = 8;
 
+// So few rows are much alike, and enough to pay for the description of their lanes.
+inline constexpr size_t kBlockRows = 128;
+
 // Floats are often whole hundredths, and times whole seconds or milliseconds.
 enum class Meaning : uint8_t { kInt, kFloat, kTime };
 
@@ -47,7 +50,6 @@ Range range_of(const uint64_t* numbers, size_t count);
 struct Lane {
   // Puts it after a row's first `row_bits`, which then include it.
   void follow(uint32_t& row_bits);
-  void describe(Bytes& out) const;
 
   uint64_t base = 0;
   uint64_t before = 0;  // The number to which the first difference is added.
@@ -73,12 +75,14 @@ class NarrowWriter {
  public:
   void begin(size_t rows);
   void add(const uint64_t* numbers, Meaning meaning = Meaning::kInt);
+  void add_counts(const uint64_t* numbers, Unit unit);
+  void add_constant(uint64_t number, Unit unit);
   void append(Bytes& out);
 
  private:
   size_t rows_ = 0;
   uint32_t bits_ = 0;
-  Bytes lanes_;  // Their description.
+  std::vector<Lane> lanes_;
   Planes planes_;
   Unset<uint64_t> counts_;
   Unset<uint64_t> differences_;
@@ -86,7 +90,9 @@ class NarrowWriter {
 };
 
 struct NarrowRows {
-  void read(const Lane& lane, uint64_t* __restrict numbers) const;
+  void read(const Lane& lane, uint64_t* numbers) const;
+  // Its counts, without the processor's vectors.
+  void read_plainly(const Lane& lane, uint64_t* __restrict numbers) const;
 
   const char* bytes = nullptr;
   uint32_t size = 0;
@@ -105,6 +111,12 @@ class Reader {
     return taken;
   }
   uint64_t read_varint();
+  // Takes the next byte if it is zero, with which no rows begin.
+  bool take_zero() {
+    if (rest_.empty() || rest_[0] != 0) return false;
+    rest_.remove_prefix(1);
+    return true;
+  }
   // From one to `most` rows.
   NarrowRows read_rows(std::span<Lane> lanes, uint64_t most);
   bool is_at_end() const { return rest_.empty(); }

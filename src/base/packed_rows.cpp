@@ -29,8 +29,7 @@ std::vector<PackedRows> pack_evenly(const Schema& schema, const ColumnBatch& row
   std::vector<PackedRows> batches;
   for (size_t i = 1, begin = 0; i <= count; begin = rows.size * i++ / count) {
     const size_t end = rows.size * i / count;
-    PackedRows& batch =
-        batches.emplace_back(packer.pack(begin, end - begin, is_sorted));
+    PackedRows& batch = batches.emplace_back(packer.pack(begin, end - begin, is_sorted));
     if (!is_sorted || begin == end) continue;
     Key last;
     append_key(batch.within.begin.bytes, schema, rows, begin);
@@ -41,7 +40,8 @@ std::vector<PackedRows> pack_evenly(const Schema& schema, const ColumnBatch& row
   return batches;
 }
 
-std::vector<PackedRows> pack_in_order(const Schema& schema, const RecordBatch& rows, bool is_sorted) {
+std::vector<PackedRows> pack_in_order(const Schema& schema, const RecordBatch& rows,
+                                      bool is_sorted) {
   constexpr size_t kBatchBytes = 1 << 20;
   size_t count = std::max<size_t>(1, std::min(rows.size, rows.byte_size() / kBatchBytes));
   if (is_sorted) count = std::max(count, (rows.size + kSortedBatchRows - 1) / kSortedBatchRows);
@@ -69,7 +69,8 @@ Key with_moved_end(Key key, int64_t distance, size_t spare) {
 }
 
 PackedRows PackedRows::of(const Schema& schema, const RecordBatch& rows) {
-  return std::move(pack_evenly(schema, packed::view_to_pack(schema, rows), 1, /*is_sorted=*/false).front());
+  return std::move(
+      pack_evenly(schema, packed::view_to_pack(schema, rows), 1, /*is_sorted=*/false).front());
 }
 
 RecordBatch PackedRows::unpack(const Schema& schema) const {

@@ -10,7 +10,8 @@ namespace chunkwise::packed {
 
 class TextWriter {
  public:
-  // There is at least one. They keep all their bits unless they are for sending. Returns their size.
+  // There is at least one. They keep all their bits unless they are for sending. Returns their
+  // size.
   uint64_t append(std::span<const TextRef> texts, bool is_for_sending, Bytes& out);
 
  private:

@@ -10,8 +10,6 @@
 namespace chunkwise::packed {
 namespace {
 
-// Rows that keep their order are near their neighbours, so few share a range.
-constexpr size_t kRowsInOrder = 128;
 // A step's working arrays stay in the cache. The first is longer, and shows the lanes' ranges.
 constexpr size_t kStepRows = 2048;
 constexpr size_t kFirstStepRows = 16 << 10;
@@ -23,8 +21,8 @@ constexpr size_t kShortBytes = 40;
 constexpr size_t kRowsPerRepeat = 8;
 constexpr uint32_t kChunksBetweenTrials = 15;
 // These bound what slow columns hold.
-constexpr uint64_t kMostListedRows = 64 << 10;
-constexpr uint64_t kMostListedBytes = 2 << 20;
+constexpr uint64_t kMostListedRows = 256 << 10;
+constexpr uint64_t kMostListedBytes = 3 << 20;
 
 Meaning meaning_of(ColumnType type) {
   if (type == ColumnType::kFloat) return Meaning::kFloat;
@@ -43,7 +41,8 @@ bool are_short(std::span<const TextRef> texts) {
 }
 
 bool hardly_repeat(std::span<const TextRef> texts, const TextDictionary& dictionary) {
-  return (texts.size() - dictionary.entries.size()) * kRowsPerRepeat < texts.size() && are_short(texts);
+  return (texts.size() - dictionary.entries.size()) * kRowsPerRepeat < texts.size() &&
+         are_short(texts);
 }
 
 // False unless each has a word.
@@ -66,7 +65,8 @@ ColumnBatch view_to_pack(const Schema& schema, const RecordBatch& rows) {
   for (const ColumnData& column : rows.columns) {
     CW_CHECK(column.values.size() == rows.size * value_width(column.type));
     view.columns[column.index].decimal_words =
-        column.type == ColumnType::kInt && schema.columns[column.index].type == ColumnType::kDecimal;
+        column.type == ColumnType::kInt &&
+        schema.columns[column.index].type == ColumnType::kDecimal;
   }
   return view;
 }
@@ -80,7 +80,7 @@ RowPacker::RowPacker(const Schema& schema) : schema_(schema) {
 }
 
 void RowPacker::open(const ColumnBatch& rows) {
-  for (size_t index = 0; Source& source : sources_) {
+  for (size_t index = 0; Source & source : sources_) {
     const Column& column = schema_.columns[index];
     ColumnView& view = source.view = rows.columns[index++];
     CW_CHECK(!column.nullable || view.nulls != nullptr);
@@ -165,26 +165,25 @@ PackedRows OrderedPacker::pack(size_t first, size_t count, bool is_sorted) {
         renew(entries[index], count), [&](uint32_t code) { return source.entries[code]; });
     dictionary_.build(entries[index], /*grouped=*/is_sorted && index == schema_.key.front());
     // If only neighbours share entries, a code takes one bit.
-    if (!is_sorted && hardly_repeat(entries[index], dictionary_)) dictionary_.build(entries[index], true);
+    if (!is_sorted && hardly_repeat(entries[index], dictionary_))
+      dictionary_.build(entries[index], true);
     source.words.assign(dictionary_.codes.begin(), dictionary_.codes.end());
     std::swap(entries[index], dictionary_.entries);
   }
   Batch batch{{{.size = count}, {}, last_key_at(first)}};
   Bytes& out = batch.rows.bytes;
   for (size_t done = 0, size = 0; done < count; done += size) {
-    size = std::min(kRowsInOrder, count - done);
+    size = std::min(kBlockRows, count - done);
     writer_.begin(size);
     add_lanes(writer_, first + done, size, [&](size_t i) { return &sources_[i].words[done]; });
     writer_.append(out);
-    const size_t first_bytes = out.size();
-    for (size_t index = 0; index < sources_.size(); ++index) {
-      if (!sources_[index].is_text) continue;
-      const Coding coding = !sources_[index].has_texts() ? Coding::kDecimals
-                            : done == 0                  ? Coding::kRestarts
-                                                         : Coding::kGoesOn;
-      add_entries(batch, std::exchange(entries[index], {}), coding, !is_sorted);
-    }
-    if (done == 0) out.reserve(out.size() + first_bytes * (count - size) / size * 9 / 8 + kSlack);
+    if (done == 0) out.reserve(out.size() * count / size * 9 / 8 + 1 + kSlack);
+  }
+  out += '\0';
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    if (!sources_[index].is_text) continue;
+    const Coding coding = sources_[index].has_texts() ? Coding::kCodes : Coding::kDecimals;
+    add_entries(batch, entries[index], coding, /*is_for_sending=*/!is_sorted);
   }
   return finish(std::move(batch));
 }
@@ -194,10 +193,15 @@ DealingPacker::DealingPacker(const Schema& schema, size_t hands)
 
 bool DealingPacker::add_to_few(TextColumn& column, const Source& source) {
   const size_t known = column.few.size();
-  Unset<TextRef> all = column.few;
-  all.insert(all.end(), source.entries.begin(), source.entries.end());
-  dictionary_.build(all);
-  if (dictionary_.text_bytes + dictionary_.entries.size() > kMostFewBytes) return false;
+  // Most columns that have many show it soon.
+  for (const size_t count :
+       {std::min(kMostFewBytes, source.entries.size()), source.entries.size()}) {
+    Unset<TextRef> all = column.few;
+    all.insert(all.end(), source.entries.begin(), source.entries.begin() + ptrdiff_t(count));
+    dictionary_.build(all);
+    if (dictionary_.text_bytes + dictionary_.entries.size() > kMostFewBytes) return false;
+    if (count == source.entries.size()) break;
+  }
   column.numbers.assign(dictionary_.codes.begin() + ptrdiff_t(known), dictionary_.codes.end());
   for (TextRef text : std::span(dictionary_.entries).subspan(known)) {
     if (!text.is_inline()) {
@@ -223,10 +227,10 @@ void DealingPacker::open_texts() {
     const auto form = are_few ? kFew : source.has_texts() ? kSlow : kDecimals;
     if (form != column.form) end_chunks();
     column.form = form;
-    form == kSlow ? column.listed.resize(batches_.size()) : column.sent.resize(batches_.size());
+    if (form == kSlow) column.listed.resize(batches_.size());
   }
   // Hands list texts for longer than their memory stays.
-  for (size_t index = 0; Source& source : sources_) {
+  for (size_t index = 0; Source & source : sources_) {
     if (texts_[index++].form != kSlow) continue;
     const std::string_view text(source.view.text, source.view.offsets[source.entries.size()]);
     listed_bytes_ += text.size();
@@ -260,24 +264,25 @@ void DealingPacker::deal(const ColumnBatch& rows, std::span<const uint32_t> hand
 void DealingPacker::deal_step(size_t first, std::span<const uint32_t> hands) {
   using enum TextColumn::Form;
   const auto codes_at = [&](size_t index) {
-    return std::span(static_cast<const uint32_t*>(sources_[index].view.values) + first, hands.size());
+    return std::span(static_cast<const uint32_t*>(sources_[index].view.values) + first,
+                     hands.size());
   };
   const auto codes_of = [&](size_t index) -> const uint64_t* {
     const TextColumn& column = texts_[index];
     if (column.form != kFew) return nullptr;
-    std::ranges::transform(codes_at(index), room_.data(),
-                           [numbers = column.numbers.data()](uint32_t code) { return numbers[code]; });
+    std::ranges::transform(
+        codes_at(index), room_.data(),
+        [numbers = column.numbers.data()](uint32_t code) { return numbers[code]; });
     return room_.data();
   };
   const bool lists = std::ranges::count(texts_, kSlow, &TextColumn::form) > 0;
-  if (open_rows_ > (lists ? kMostListedRows : NarrowDealer::kMostOpenRows / 2)) end_chunks();
+  if (lists && open_rows_ > kMostListedRows) end_chunks();
   for (int attempt = 0; true; ++attempt) {
     dealer_.begin(hands.size());
     add_lanes(dealer_, first, hands.size(), codes_of);
     if (dealer_.fits()) break;
     CW_CHECK(attempt == 0);
     CW_PROBE("rows outgrew their lanes");
-    end_chunks();
     dealer_.plan_lanes();
   }
   dealer_.deal(hands);
@@ -286,8 +291,18 @@ void DealingPacker::deal_step(size_t first, std::span<const uint32_t> hands) {
     if (texts_[index].form != kSlow) continue;
     const TextRef* const entries = sources_[index].entries.data();
     Unset<TextRef>* const listed = texts_[index].listed.data();
+    // A vector would move its items one by one as it grew.
+    const auto grow = [&](Unset<TextRef>& texts) {
+      Unset<TextRef> larger;
+      larger.reserve(std::max(kBlockRows, 4 * texts.size()));
+      std::copy_n(texts.data(), texts.size(), renew(larger, texts.size()));
+      texts = std::move(larger);
+    };
     for (size_t row = 0; const uint32_t code : codes_at(index)) {
-      listed[hands[row++]].push_back(entries[code]);
+      Unset<TextRef>& own = listed[hands[row++]];
+      if (own.size() == own.capacity()) [[unlikely]]
+        grow(own);
+      own.push_back(entries[code]);
     }
   }
 }
@@ -311,18 +326,17 @@ void DealingPacker::add_slow_texts(Batch& batch, TextColumn& column,
 }
 
 void DealingPacker::end_chunk(size_t hand) {
-  const size_t rows = dealer_.end_chunk(hand);
+  const size_t rows = dealer_.end(hand);
   if (rows == 0) return;
   Batch& batch = batches_[hand];
   batch.rows.size += rows;
   std::swap(batch.rows.bytes, dealer_.bytes_of(hand));
+  batch.rows.bytes += '\0';
   for (size_t index = 0; index < sources_.size(); ++index) {
     if (!sources_[index].is_text) continue;
     TextColumn& column = texts_[index];
     if (column.form == TextColumn::Form::kFew) {
-      const uint32_t sent = std::exchange(column.sent[hand], column.few.size());
-      add_entries(batch, std::span(column.few).subspan(sent),
-                  sent == 0 ? Coding::kRestarts : Coding::kGoesOn, /*is_for_sending=*/false);
+      add_entries(batch, column.few, Coding::kCodes, /*is_for_sending=*/false);
     } else if (column.form == TextColumn::Form::kSlow) {
       add_slow_texts(batch, column, column.listed[hand]);
       column.listed[hand].clear();
@@ -350,9 +364,6 @@ PackedRows DealingPacker::take(size_t first, size_t end) {
     end_chunk(hand);
     Batch own = std::exchange(batches_[hand], {{.start = last_key_.value_or(0)}});
     own.rows.bytes = std::exchange(dealer_.bytes_of(hand), {});
-    for (TextColumn& column : texts_) {
-      if (!column.sent.empty()) column.sent[hand] = 0;
-    }
     if (all.rows.size == 0) {
       all = std::move(own);
     } else if (own.rows.size > 0) {

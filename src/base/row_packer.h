@@ -17,7 +17,8 @@ std::vector<PackedRows> pack_evenly(const Schema& schema, const ColumnBatch& row
                                     bool is_sorted);
 // Likewise, in as many as are small enough to handle at once. `rows` may have Decimals as words, in
 // columns of ints.
-std::vector<PackedRows> pack_in_order(const Schema& schema, const RecordBatch& rows, bool is_sorted);
+std::vector<PackedRows> pack_in_order(const Schema& schema, const RecordBatch& rows,
+                                      bool is_sorted);
 
 namespace packed {
 
@@ -48,7 +49,8 @@ class RowPacker {
   void open(const ColumnBatch& rows);
   // `codes_of` gives those of a text column, or null for none.
   void add_lanes(auto& rows, size_t first, size_t count, const auto& codes_of);
-  void add_entries(Batch& batch, std::span<const TextRef> texts, Coding coding, bool is_for_sending);
+  void add_entries(Batch& batch, std::span<const TextRef> texts, Coding coding,
+                   bool is_for_sending);
   int64_t last_key_at(size_t row) const;
   PackedRows finish(Batch batch) const;
 
@@ -82,8 +84,9 @@ class DealingPacker : RowPacker {
   DealingPacker(const Schema& schema, size_t hands);
 
   // Deals all the rows. `after_step` is called between thousands, and may take hands.
-  void deal(const ColumnBatch& rows, std::span<const uint32_t> hands,
-            const std::function<void()>& after_step = [] {});
+  void deal(
+      const ColumnBatch& rows, std::span<const uint32_t> hands,
+      const std::function<void()>& after_step = [] {});
 
   uint64_t rows_in(size_t hand) const { return batches_[hand].rows.size + dealer_.open_rows(hand); }
   // Unpacked, and without the latest texts.
@@ -99,7 +102,6 @@ class DealingPacker : RowPacker {
     Unset<TextRef> few;
     std::deque<Bytes> long_few;
     Unset<uint32_t> numbers;             // By the latest rows' code: its place among the few.
-    std::vector<uint32_t> sent;          // By hand: how many of the few its batch has.
     std::vector<Unset<TextRef>> listed;  // By hand.
     uint32_t untried = 0;                // So many more chunks are taken to have no repeats.
   };
@@ -116,7 +118,7 @@ class DealingPacker : RowPacker {
   std::vector<TextColumn> texts_;  // By column.
   std::deque<Bytes> long_texts_;
   uint64_t listed_bytes_ = 0;  // Of slow columns, since their long texts were last freed.
-  uint64_t open_rows_ = 0;  // Since all chunks last ended.
+  uint64_t open_rows_ = 0;     // Since all chunks last ended.
   std::optional<int64_t> last_key_;
 };
 

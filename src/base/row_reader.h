@@ -28,16 +28,21 @@ class RowReader {
   void read(ColumnIndex index, ColumnData& column, bool as_words = false);
 
  private:
-  struct Chunk {
+  struct Block {
     NarrowRows rows;
     uint64_t moved_column = 0;
     uint64_t moved_by = 0;
   };
 
+  struct Chunk {
+    size_t end = 0;  // Of its blocks.
+    uint32_t rows = 0;
+  };
+
   struct Entries {
     std::string_view bytes;
     uint32_t count = 0;
-    Coding coding = Coding::kGoesOn;
+    Coding coding = Coding::kCodes;
     NarrowRows codes;  // With Coding::kApart, as is the next.
     Lane lane;
   };
@@ -48,13 +53,15 @@ class RowReader {
   };
 
   size_t values_lane(ColumnIndex index) const { return places_[index].lane; }
-  const Lane& lane_at(size_t chunk, size_t lane) const { return lanes_[chunk * row_lanes_ + lane]; }
+  const Lane& lane_at(size_t block, size_t lane) const { return lanes_[block * row_lanes_ + lane]; }
   const Entries& entries_at(size_t chunk, ColumnIndex index) const {
     return entries_[chunk * row_texts_ + places_[index].text];
   }
-  std::span<uint64_t> read_lane(size_t chunk, size_t lane);
+  void open_chunk(Reader& in, const PackedView& batch, uint64_t most_rows);
+  std::span<uint64_t> read_lane(size_t block, size_t lane);
   void read_flags(size_t lane, uint8_t* __restrict flags);
-  void read_decimals(size_t chunk, ColumnIndex index, uint64_t* words);
+  void read_decimals(size_t block, ColumnIndex index, uint64_t* words);
+  void append_decimal_texts(size_t block, ColumnIndex index, ColumnData& column);
   void read_texts(ColumnIndex index, ColumnData& column);
 
   const Schema& schema_;
@@ -62,8 +69,9 @@ class RowReader {
   size_t row_lanes_ = 0;
   size_t row_texts_ = 0;
   uint32_t size_ = 0;
+  std::vector<Block> blocks_;
   std::vector<Chunk> chunks_;
-  std::vector<Lane> lanes_;       // By chunk and lane.
+  std::vector<Lane> lanes_;       // By block and lane.
   std::vector<Entries> entries_;  // By chunk and text column.
   TextReader texts_;
   Unset<uint64_t> numbers_;

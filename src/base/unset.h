@@ -13,8 +13,10 @@ using Unset = std::vector<T, boost::noinit_adaptor<std::allocator<T>>>;
 // Gives it `count` items of any value. Growing would otherwise move the old ones, one by one.
 template <class T>
 T* renew(Unset<T>& items, size_t count) {
-  items.clear();
-  items.resize(count);
+  if (items.size() != count) {
+    items.clear();
+    items.resize(count);
+  }
   return items.data();
 }
 

@@ -15,6 +15,7 @@ namespace chunkwise::exchange {
 namespace {
 
 constexpr uint64_t kSortedBlockBytes = 1 << 20;
+constexpr size_t kLeastWrittenBytes = 64 << 10;
 
 struct BatchHead {
   PackedHead rows;
@@ -140,9 +141,11 @@ class PartSource final : public RecordSource {
 
 }  // namespace
 
-PartWriter::PartWriter(Schema schema, KeyInterval keys, uint64_t joined_bytes)
+PartWriter::PartWriter(Schema schema, KeyInterval keys, uint64_t joined_bytes,
+                       SharedImageWriter* image)
     : footer_{{.schema = std::move(schema), .keys = std::move(keys)}},
-      joined_bytes_(joined_bytes) {}
+      joined_bytes_(joined_bytes),
+      image_(image) {}
 
 uint32_t PartWriter::most_rows() const {
   return std::min<uint64_t>(kSortedBatchRows, kSortedBlockBytes / (joined_bytes_ | 1) + 1);
@@ -150,7 +153,7 @@ uint32_t PartWriter::most_rows() const {
 
 void PartWriter::reserve(size_t packed_bytes) {
   constexpr size_t kFooterBytes = 4096;
-  bytes_.reserve(packed_bytes + packed_bytes / 8 + kFooterBytes);
+  if (image_ == nullptr) bytes_.reserve(packed_bytes + packed_bytes / 8 + kFooterBytes);
 }
 
 void PartWriter::add_bucket(Key begin, std::span<const PackedView> batches) {
@@ -194,12 +197,16 @@ void PartWriter::add_block(Key begin, std::span<const PackedView> batches, bool 
   const std::string_view own = std::string_view(bytes_).substr(offset);
   // Its one entry stands for the texts of a row.
   const uint64_t text_bytes = std::ranges::max(batches, {}, &PackedHead::size).row_text_bytes;
-  block.columns = {{.offset = offset,
+  block.columns = {{.offset = written_ + offset,
                     .size = own.size(),
                     .checksum = checksum(own),
                     .dictionary_size = 1,
                     .text_bytes = static_cast<uint32_t>(text_bytes)}};
   blocks.push_back(std::move(block));
+  if (image_ == nullptr || bytes_.size() < kLeastWrittenBytes) return;
+  image_->append(bytes_);
+  written_ += bytes_.size();
+  bytes_.clear();
 }
 
 Bytes PartWriter::finish() && {
@@ -207,6 +214,7 @@ Bytes PartWriter::finish() && {
   const SegmentTrailer trailer{footer.size(), checksum(footer, kSegmentFormat), kSegmentFormat,
                                kPartMagic};
   bytes_.append(footer).append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+  if (image_ != nullptr) image_->append(std::exchange(bytes_, {}));
   return std::move(bytes_);
 }
 

@@ -5,14 +5,17 @@
 
 #include "base/packed_rows.h"
 #include "base/record_source.h"
+#include "io/shared_image_writer.h"
 #include "storage/view.h"
 
 namespace chunkwise::exchange {
 
 class PartWriter {
  public:
-  // `joined_bytes` count for each row in a block's size.
-  PartWriter(Schema schema, KeyInterval keys, uint64_t joined_bytes = 0);
+  // `joined_bytes` count for each row in a block's size. Bytes go to the `image`, if there is one,
+  // while they are in the cache, and finish() then gives none.
+  PartWriter(Schema schema, KeyInterval keys, uint64_t joined_bytes = 0,
+             SharedImageWriter* image = nullptr);
 
   // All of these take rows that come after the earlier ones. They throw kInvalidInput.
   void add_bucket(Key begin, std::span<const PackedView> batches);
@@ -29,6 +32,8 @@ class PartWriter {
 
   SegmentFooter footer_;
   uint64_t joined_bytes_;
+  SharedImageWriter* image_;
+  size_t written_ = 0;  // To the image.
   Bytes bytes_;
 };
 

@@ -231,8 +231,8 @@ bool put_in_order(const Schema& schema, Batches& batches) {
 }
 
 Bytes write_part(const Schema& schema, std::span<Pile> piles, uint64_t joined_bytes,
-                 bool may_have_buckets) {
-  PartWriter part(schema, {piles.front().keys.begin, piles.back().keys.end}, joined_bytes);
+                 bool may_have_buckets, SharedImageWriter* image) {
+  PartWriter part(schema, {piles.front().keys.begin, piles.back().keys.end}, joined_bytes, image);
   size_t packed_bytes = 0;
   for (const Pile& pile : piles) {
     for (const StoredRows& batch : pile.batches) {

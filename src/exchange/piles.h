@@ -4,6 +4,7 @@
 #pragma once
 
 #include "exchange/spill_store.h"
+#include "io/shared_image_writer.h"
 #include "rows/deal.h"
 
 namespace chunkwise::exchange {
@@ -46,8 +47,9 @@ std::optional<std::vector<Key>> cuts_between_buckets(const Batches& batches, uin
 // Puts the batches in their best order, and says whether their rows are then sorted.
 bool put_in_order(const Schema& schema, Batches& batches);
 
-// A part with piles that are neighbours. One that is not sorted becomes a bucket if it may.
+// A part with piles that are neighbours. One that is not sorted becomes a bucket if it may. The
+// `image` is as for a PartWriter.
 Bytes write_part(const Schema& schema, std::span<Pile> piles, uint64_t joined_bytes,
-                 bool may_have_buckets);
+                 bool may_have_buckets, SharedImageWriter* image);
 
 }  // namespace chunkwise::exchange

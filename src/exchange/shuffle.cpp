@@ -30,6 +30,9 @@ constexpr uint64_t kMostPileGrowth = 3;
 // Or this many, if its cuts were even parts of the hashes. Most of it is then a hot key's rows,
 // which are in order and so need no cache.
 constexpr uint64_t kMostBucketGrowth = 8;
+// A reader has several arrays for a bucket's rows. So where all writers have the same buckets, it
+// gets that many times fewer.
+constexpr uint64_t kPilesInStep = 4;
 constexpr size_t kKeysPerPile = 16;
 
 std::vector<Pile> cut_up(std::span<const KeyInterval> keys, std::span<const Key> cuts) {
@@ -231,7 +234,8 @@ Task<std::vector<SegmentPtr>> Shuffler::make_parts(Account job, Schema schema, B
   const uint64_t pile_bytes = bytes_of_pile(total, blocking.has_buckets);
   std::optional<std::vector<Key>> cuts = cuts_between_sorted(batches, pile_bytes);
   const bool must_sort = !cuts && !blocking.has_buckets;
-  if (!cuts) cuts = cuts_between_buckets(batches, pile_bytes);
+  const bool is_even = blocking.has_buckets && schema.is_hashed();
+  if (!cuts) cuts = cuts_between_buckets(batches, pile_bytes / (is_even ? kPilesInStep : 1));
   if (!cuts && blocking.hash_parts > 0 && total / pile_bytes <= most_hands()) {
     cuts = rows::hash_cuts(blocking.hash_parts, keys);
   }
@@ -242,13 +246,27 @@ Task<std::vector<SegmentPtr>> Shuffler::make_parts(Account job, Schema schema, B
   std::vector<SegmentPtr> segments(parts.size());
   co_await for_each(parts.size(), part_bytes, [&](size_t i) -> Task<> {
     uint64_t bytes = 0;
+    uint64_t packed_bytes = 0;
+    bool is_resident = true;
     for (const Pile& pile : parts[i]) {
-      bytes += bytes_of(pile.batches);
+      for (const StoredRows& batch : pile.batches) {
+        bytes += batch.bytes();
+        packed_bytes += batch.packed_bytes();
+        is_resident = is_resident && batch.is_resident();
+      }
     }
-    Bytes part = co_await compute(bytes, [schema, blocking, piles = std::move(parts[i])]() mutable {
-      return write_part(schema, piles, blocking.joined_bytes, blocking.has_buckets);
-    });
-    segments[i] = open_part(co_await spill_store_.keep(job, std::move(part)));
+    const bool is_shared = is_resident && spill_store_.can_share(job, packed_bytes);
+    auto write = [schema, blocking, is_shared, piles = std::move(parts[i])]() mutable {
+      std::optional<SharedImageWriter> image;
+      if (is_shared) image.emplace();
+      Bytes part = write_part(schema, piles, blocking.joined_bytes, blocking.has_buckets,
+                              image ? &*image : nullptr);
+      return std::pair(std::move(part), image ? std::move(*image).finish() : nullptr);
+    };
+    auto [part, image] = co_await compute(bytes, std::move(write));
+    image = image ? spill_store_.keep_shared(job, image)
+                  : co_await spill_store_.keep(job, std::move(part));
+    segments[i] = open_part(image);
   });
   co_return segments;
 }

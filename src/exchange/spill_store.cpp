@@ -85,7 +85,6 @@ bool SpillStore::has_room(const Account& job, uint64_t bytes) const {
 }
 
 std::shared_ptr<void> SpillStore::charge(const Account& job, uint64_t bytes) {
-  if (!has_room(job, bytes)) return nullptr;
   return std::make_shared<std::pair<Charge, Charge>>(
       std::piecewise_construct, std::tuple(job, bytes), std::tuple(resident_, bytes));
 }
@@ -125,16 +124,24 @@ Task<std::vector<StoredRows>> SpillStore::keep(Account job, std::vector<PackedRo
 
 Task<ImagePtr> SpillStore::keep(Account job, Bytes bytes) {
   const bool small = bytes.size() <= kSmallImageBytes;
-  std::shared_ptr<void> room = charge(job, bytes.size());
-  if (!room || (!small && *shared_images_ >= kMostSharedImages)) {
-    room.reset();
+  if (!has_room(job, bytes.size()) || (!small && *shared_images_ >= kMostSharedImages)) {
     co_return co_await spill(job, std::move(bytes));
   }
+  std::shared_ptr<void> room = charge(job, bytes.size());
   if (small) co_return tie(make_image(bytes), std::move(room));
   auto charges = std::pair(std::move(room), std::make_shared<Charge>(shared_images_, 1));
   co_return tie(
       co_await env_.offload([bytes = std::move(bytes)] { return make_shared_image(bytes); }),
       std::move(charges));
+}
+
+bool SpillStore::can_share(const Account& job, uint64_t bytes) const {
+  return bytes > kSmallImageBytes && *shared_images_ < kMostSharedImages && has_room(job, bytes);
+}
+
+ImagePtr SpillStore::keep_shared(const Account& job, const ImagePtr& image) {
+  return tie(image,
+             std::pair(charge(job, image->size()), std::make_shared<Charge>(shared_images_, 1)));
 }
 
 Task<ImagePtr> SpillStore::spill(Account job, Bytes bytes) {

@@ -60,6 +60,10 @@ class SpillStore {
   Task<std::vector<StoredRows>> keep(Account job, std::vector<PackedRows> batches);
   // The image can be handed to a worker.
   Task<ImagePtr> keep(Account job, Bytes bytes);
+  // Whether an image that takes the place of so many bytes in memory can be made right there.
+  bool can_share(const Account& job, uint64_t bytes) const;
+  // Counts such an image for as long as the result lives.
+  ImagePtr keep_shared(const Account& job, const ImagePtr& image);
 
   // Removes the files that nothing uses any more.
   void sweep();
@@ -77,7 +81,6 @@ class SpillStore {
     Account job;
   };
 
-  // Null if there is no room in memory.
   std::shared_ptr<void> charge(const Account& job, uint64_t bytes);
   Task<ImagePtr> spill(Account job, Bytes bytes);
   Task<ImagePtr> write_file(Account job, Bytes bytes);

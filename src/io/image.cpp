@@ -11,6 +11,7 @@
 #include "io/disposal.h"
 #include "io/growing_image.h"
 #include "io/posix.h"
+#include "io/shared_image_writer.h"
 
 namespace chunkwise {
 namespace {
@@ -19,10 +20,13 @@ constexpr const char* kName = "an image in memory";
 
 std::atomic<uint64_t> shared_bytes = 0;
 
-Descriptor make_sealed_file(std::string_view bytes) {
+Descriptor make_file() {
   Descriptor file(memfd_create("chunkwise-image", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file) posix::fail("create", kName);
-  posix::write_at(file, 0, bytes, kName);
+  return file;
+}
+
+Descriptor sealed(Descriptor file) {
   if (fcntl(file.get(), F_ADD_SEALS, F_SEAL_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) !=
       0) {
     posix::fail("seal", kName);
@@ -47,7 +51,9 @@ class MemoryImage : public Image {
   Descriptor open_descriptor() const override {
     const std::lock_guard lock(mutex_);
     if (!file_) {
-      file_ = make_sealed_file(bytes());
+      Descriptor file = make_file();
+      posix::write_at(file, 0, bytes(), kName);
+      file_ = sealed(std::move(file));
       shared_bytes += size_;
     }
     return file_.duplicate();
@@ -91,8 +97,8 @@ ImagePtr share(std::unique_ptr<const Image> image) {
 
 class SharedImage final : public ReceivedImage {
  public:
-  explicit SharedImage(std::string_view bytes)
-      : ReceivedImage(make_sealed_file(bytes), /*keep=*/true), size_(bytes.size()) {
+  SharedImage(Descriptor file, size_t size)
+      : ReceivedImage(sealed(std::move(file)), /*keep=*/true), size_(size) {
     shared_bytes += size_;
   }
   ~SharedImage() override { shared_bytes -= size_; }
@@ -103,10 +109,7 @@ class SharedImage final : public ReceivedImage {
 
 class SharedGrowingImage final : public GrowingImage {
  public:
-  explicit SharedGrowingImage(size_t most_bytes)
-      : file_(memfd_create("chunkwise-image", MFD_CLOEXEC | MFD_ALLOW_SEALING)),
-        mapped_(most_bytes) {
-    if (!file_) posix::fail("create", kName);
+  explicit SharedGrowingImage(size_t most_bytes) : file_(make_file()), mapped_(most_bytes) {
     resize(most_bytes);
     void* const start = mmap(nullptr, mapped_, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
     if (start == MAP_FAILED) posix::fail("map", kName);
@@ -165,8 +168,20 @@ ImagePtr make_image(std::string_view bytes) {
   return share(std::make_unique<MemoryImage>(bytes));
 }
 
+SharedImageWriter::SharedImageWriter() : file_(make_file()) {}
+
+void SharedImageWriter::append(std::string_view bytes) {
+  posix::write_at(file_, std::exchange(size_, size_ + bytes.size()), bytes, kName);
+}
+
+ImagePtr SharedImageWriter::finish() && {
+  return share(std::make_unique<SharedImage>(std::move(file_), size_));
+}
+
 ImagePtr make_shared_image(std::string_view bytes) {
-  return share(std::make_unique<SharedImage>(bytes));
+  SharedImageWriter writer;
+  writer.append(bytes);
+  return std::move(writer).finish();
 }
 
 std::shared_ptr<GrowingImage> make_growing_image(size_t most_bytes) {

@@ -1,8 +1,8 @@
 #include "rows/deal.h"
 
 #include <algorithm>
-#include <cmath>
 #include <array>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 #include <utility>

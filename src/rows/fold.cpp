@@ -89,7 +89,8 @@ class Folder {
   const uint64_t* words_of(ColumnIndex index) {
     const ColumnData& column = rows_.columns[index];
     const ColumnView view = column.view();
-    if (value_width(column.type) == sizeof(uint64_t)) return static_cast<const uint64_t*>(view.values);
+    if (value_width(column.type) == sizeof(uint64_t))
+      return static_cast<const uint64_t*>(view.values);
     packed::Unset<uint64_t>& words = numbers_[index];
     if (!words.empty()) return words.data();
     if (column.type == ColumnType::kBool) {
@@ -195,7 +196,8 @@ void fold(const Schema& schema, const RowFolds& folds, size_t count, RecordBatch
     if (size == 0) continue;
     // A large hand has a hot key, which is likely to fold.
     const bool is_tried = credit > 0 || size > 2 * (rows.size / count);
-    credit += is_tried ? int64_t(folder.fold(own)) * kLookupsPerRow - size : 1 + size / kRowsPerTried;
+    credit +=
+        is_tried ? int64_t(folder.fold(own)) * kLookupsPerRow - size : 1 + size / kRowsPerTried;
   }
   const packed::Unset<uint32_t> kept = folder.kept();
   if (kept.size() == rows.size) return;

@@ -2,15 +2,14 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
+#include <deque>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
-#include "base/choose.h"
+#include "base/error.h"
 #include "base/leading_hash.h"
-#include "base/unset.h"
-#include "rows/sort.h"
+#include "base/narrow_rows.h"
+#include "base/vector_clones.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -18,240 +17,265 @@ namespace {
 using packed::renew;
 using packed::Unset;
 
-constexpr size_t kMostKeptRows = 1 << 17;
+constexpr size_t kMostKeptRows = 1 << 18;
 constexpr size_t kMostForInsertion = 24;
-constexpr size_t kSlotsPerGroup = 4;
-constexpr uint32_t kItemsBetweenGrowths = 2048;
-constexpr uint32_t kNoItem = UINT32_MAX;
+constexpr int kLeastBinBits = 10;
+// Once more of the rows than this are to be sorted again, it is cheaper to sort all once more.
+constexpr size_t kRowsPerMixed = 8;
+constexpr size_t kRowsPerFall = 32;
+
+// The first place from `from` on that `falls`, or else `count`.
+template <class Falls>
+[[gnu::always_inline]] inline size_t find_first(size_t from, size_t count, const Falls& falls) {
+  constexpr size_t kAtOnce = 32;
+  for (; from + kAtOnce <= count; from += kAtOnce) {
+    uint32_t found = 0;
+    for (size_t i = 0; i < kAtOnce; ++i) {
+      found |= static_cast<uint32_t>(falls(from + i)) << i;
+    }
+    if (found != 0) return from + std::countr_zero(found);
+  }
+  while (from < count && falls(from) == 0) {
+    ++from;
+  }
+  return std::min(from, count);
+}
+
+CW_VECTOR_CLONES size_t find_fall(const int64_t* words, size_t from, size_t count) {
+  return find_first(from, count, [=](size_t i) { return int{words[i] < words[i - 1]}; });
+}
+
+CW_VECTOR_CLONES bool all_rise(const int64_t* words, size_t count) {
+  return find_first(1, count, [=](size_t i) { return int{words[i] <= words[i - 1]}; }) == count;
+}
+
+// Among the words of one key. A tie counts too.
+CW_VECTOR_CLONES size_t find_inner_fall(const int64_t* keys, const int64_t* words, size_t from,
+                                        size_t count) {
+  return find_first(from, count, [=](size_t i) {
+    return int{words[i] <= words[i - 1]} & int{keys[i] == keys[i - 1]};
+  });
+}
+
+void require_distinct(bool are_distinct) {
+  if (!are_distinct) throw Error(ErrorCode::kInvalidInput, "two rows have the same key");
+}
+
+// Items, each with a word.
+struct Stretch {
+  Stretch part(size_t begin, size_t end) const {
+    return {words + begin, items + begin, end - begin};
+  }
+
+  int64_t* words;
+  uint32_t* items;
+  size_t size;
+};
+
+// It keeps the order of items whose words are equal.
+class WordSorter {
+ public:
+  // Fills `out` with the words and their items, which are their places unless they are given.
+  void sort(const int64_t* words, const uint32_t* items, Stretch out) {
+    if (items == nullptr && find_fall(words, 1, out.size) == out.size) {
+      std::copy_n(words, out.size, out.words);
+      return std::iota(out.items, out.items + out.size, 0);
+    }
+    const int most_bits = std::bit_width(out.size) + 1;
+    // Few keys need few bins, which stay in the first-level cache. One bucket is much like the
+    // last.
+    bits_ = std::min(bits_, most_bits);
+    const size_t mixed = spread(words, items, out, bits_, 0);
+    if (mixed * kRowsPerMixed > out.size) {
+      bits_ += 2;
+    } else if (mixed * 4 * kRowsPerMixed < out.size && bits_ > kLeastBinBits) {
+      --bits_;
+    }
+  }
+
+  void sort_in_place(Stretch all, size_t depth = 1) {
+    if (all.size > kMostForInsertion) {
+      std::copy_n(all.words, all.size, renew(words_, all.size));
+      std::copy_n(all.items, all.size, renew(items_, all.size));
+      spread(words_.data(), items_.data(), all,
+             std::min<int>(std::bit_width(all.size), kLeastBinBits), depth);
+      return;
+    }
+    for (size_t next = 1; next < all.size; ++next) {
+      const int64_t word = all.words[next];
+      const uint32_t item = all.items[next];
+      size_t place = next;
+      for (; place > 0 && word < all.words[place - 1]; --place) {
+        all.words[place] = all.words[place - 1];
+        all.items[place] = all.items[place - 1];
+      }
+      all.words[place] = word;
+      all.items[place] = item;
+    }
+  }
+
+ private:
+  // Returns how many were in bins that had to be sorted again.
+  size_t spread(const int64_t* words, const uint32_t* items, Stretch out, int bits, size_t depth) {
+    const packed::Range range =
+        packed::range_of(reinterpret_cast<const uint64_t*>(words), out.size);
+    const int shift = std::max(0, int(std::bit_width(range.span())) - bits);
+    const auto bin_of = [shift, least = uint64_t(range.least)](int64_t word) {
+      return (static_cast<uint64_t>(word) - least) >> shift;
+    };
+    bins_.resize(std::max(bins_.size(), depth + 1));
+    const size_t count = bin_of(range.greatest) + 1;
+    uint32_t* __restrict const ends = renew(bins_[depth], count);
+    std::fill_n(ends, count, 0);
+#pragma unroll 4
+    for (size_t i = 0; i < out.size; ++i) {
+      ++ends[bin_of(words[i])];
+    }
+    uint32_t total = 0;
+#pragma unroll 8
+    for (size_t bin = 0; bin < count; ++bin) {
+      total += std::exchange(ends[bin], total);
+    }
+    const auto place_all = [&](const auto& item_at) {
+#pragma unroll 2
+      for (size_t i = 0; i < out.size; ++i) {
+        const int64_t word = words[i];
+        const uint32_t place = ends[bin_of(word)]++;
+        out.words[place] = word;
+        out.items[place] = item_at(i);
+      }
+    };
+    items == nullptr ? place_all(std::identity()) : place_all([=](size_t i) { return items[i]; });
+    size_t mixed = 0;
+    for (size_t at = 1; shift > 0 && (at = find_fall(out.words, at, out.size)) < out.size;) {
+      const size_t bin = bin_of(out.words[at]);
+      const Stretch own = out.part(bin == 0 ? 0 : ends[bin - 1], at = ends[bin]);
+      sort_in_place(own, depth + 1);
+      mixed += own.size;
+    }
+    return mixed;
+  }
+
+  int bits_ = kLeastBinBits + 4;
+  std::deque<Unset<uint32_t>> bins_;  // By depth.
+  Unset<int64_t> words_;
+  Unset<uint32_t> items_;
+};
 
 // A thread keeps one, so that its arrays are in the cache.
 class Grouper {
  public:
-  std::vector<uint32_t> order(const Schema& schema, const ColumnBatch& rows) {
-    const ColumnView& leading = rows.columns[schema.key[0]];
-    const auto* const positions = static_cast<const int64_t*>(rows.columns[schema.key[1]].values);
-    if (!is_text(schema.columns[schema.key[0]].type)) {
-      number(static_cast<const int64_t*>(leading.values), rows.size, schema.is_hashed());
-      sort_words();
-      return place_rows(groups_, positions);
+  void order(const Schema& schema, const ColumnBatch& rows, Unset<uint32_t>& order) {
+    const int64_t* const words = leading_words(schema, rows);
+    const Stretch out{renew(sorted_, rows.size), renew(order, rows.size), rows.size};
+    if (schema.key.size() == 1) {
+      by_key_.sort(words, nullptr, out);
+      return require_distinct(all_rise(out.words, out.size));
     }
-    renew(hashes_, leading.dictionary_size);
-    for (uint32_t code = 0; code < hashes_.size(); ++code) {
-      hashes_[code] = leading_hash(leading.entry(code));
-    }
-    sort_groups([&](uint32_t a, uint32_t b) { return leading.entry(a) < leading.entry(b); });
-    return place_rows({static_cast<const uint32_t*>(leading.values), rows.size}, positions);
+    const int64_t* const positions = words_of(rows, schema.key.back());
+    const bool rise = all_rise(positions, rows.size);
+    if (rise || interleave_ == 0) by_key_.sort(words, nullptr, out);
+    if (rise || (interleave_ == 0 && mend_by(positions, out))) return;
+    // Those of several outputs interleave, and so will the next buckets'.
+    interleave_ = interleave_ > 0 ? interleave_ - 1 : kBucketsBetweenTrials;
+    const Stretch earlier{renew(others_, rows.size), renew(by_position_, rows.size), rows.size};
+    of_positions_.sort(positions, nullptr, earlier);
+    const bool have_ties = !all_rise(earlier.words, earlier.size);
+    gather(words, earlier.items, rows.size);
+    by_key_.sort(others_.data(), earlier.items, out);
+    if (have_ties) require_distinct(mend_by(positions, out));
   }
 
  private:
-  // Fills `groups_` for so many items, and `hashes_` for their groups: with the words themselves,
-  // unless they `are_hashed`.
-  void number(const int64_t* words, uint32_t items, bool are_hashed) {
-    uint32_t* __restrict const groups = renew(groups_, items);
-    int64_t* const hashes = renew(hashes_, items);
-    find_leading_hashes(ColumnType::kInt, {words}, {hashes, items});
-    // The table grows with the groups, which are often far fewer than the items.
-    counts_.assign(std::bit_ceil(std::min(last_groups_, items) * kSlotsPerGroup), kNoItem);
-    for (uint32_t item = 0, found = 0; item < items;) {
-      const uint32_t end = item + std::min(items - item, kItemsBetweenGrowths);
-      make_room(found + (end - item));
-      const size_t mask = counts_.size() - 1;
-      uint32_t* const slots = counts_.data();  // Each is some group's first item.
-      for (; item < end; ++item) {
-        for (size_t slot = hashes[item] & mask; true; slot = (slot + 1) & mask) {
-          // An empty slot gives the item itself, so a new key takes the branch that an old one
-          // does.
-          const uint32_t first = std::min(slots[slot], item);
-          if (hashes[first] != hashes[item]) continue;
-          groups[item] = slots[slot] = first;
-          found += first == item ? 1 : 0;
-          break;
-        }
+  static constexpr int kBucketsBetweenTrials = 15;
+
+  static const int64_t* words_of(const ColumnBatch& rows, ColumnIndex index) {
+    return static_cast<const int64_t*>(rows.columns[index].values);
+  }
+
+  // They are in the order of the rows' leading keys.
+  const int64_t* leading_words(const Schema& schema, const ColumnBatch& rows) {
+    if (!schema.is_hashed()) return words_of(rows, schema.key[0]);
+    const ColumnView& leading = rows.columns[schema.key[0]];
+    if (!is_text(schema.columns[schema.key[0]].type)) {
+      find_leading_hashes(ColumnType::kInt, leading, {renew(hashes_, rows.size), rows.size});
+      return hashes_.data();
+    }
+    const size_t count = leading.dictionary_size;
+    renew(hashes_, count);
+    for (uint32_t code = 0; code < count; ++code) {
+      hashes_[code] = leading_hash(leading.entry(code));
+    }
+    const Stretch entries{renew(sorted_, count), renew(by_position_, count), count};
+    of_texts_.sort(hashes_.data(), nullptr, entries);
+    for (size_t first = 0, end = 1; first < count; first = end++) {
+      while (end < count && sorted_[end] == sorted_[first]) {
+        ++end;
       }
+      if (end - first == 1) continue;
+      std::ranges::sort(entries.items + first, entries.items + end, {},
+                        [&](uint32_t code) { return leading.entry(code); });
     }
-    const int64_t* const keys = are_hashed ? hashes : words;
-    uint32_t count = 0;
-    for (uint32_t item = 0; item < items; ++item) {
-      const uint32_t first = std::exchange(groups[item], count);
-      groups[item] = groups[first];
-      hashes[count] = keys[item];
-      count += first == item ? 1 : 0;
+    for (size_t rank = 0; rank < count; ++rank) {
+      hashes_[entries.items[rank]] = static_cast<int64_t>(rank);
     }
-    hashes_.resize(last_groups_ = count);
+    gather(hashes_.data(), static_cast<const uint32_t*>(leading.values), rows.size);
+    std::swap(hashes_, others_);
+    return hashes_.data();
   }
 
-  void make_room(size_t groups) {
-    if (2 * groups <= counts_.size()) return;
-    std::swap(counts_, spare_);
-    counts_.assign(std::bit_ceil(kSlotsPerGroup * groups), kNoItem);
-    const size_t mask = counts_.size() - 1;
-    for (const uint32_t item : spare_) {
-      if (item == kNoItem) continue;
-      size_t slot = hashes_[item] & mask;
-      while (counts_[slot] != kNoItem) {
-        slot = (slot + 1) & mask;
-      }
-      counts_[slot] = item;
+  void gather(const int64_t* words, const uint32_t* items, size_t count) {
+    int64_t* __restrict const out = renew(others_, count);
+#pragma unroll 4
+    for (size_t i = 0; i < count; ++i) {
+      out[i] = words[items[i]];
     }
   }
 
-  // Puts the numbers of the `keys` in `order`, by their high bits. Returns whether so few share
-  // those that each is then near its place, as when the keys fall evenly.
-  bool sort_roughly(std::span<const int64_t> keys, Unset<uint32_t>& order) {
-    int64_t least = INT64_MAX;
-    int64_t greatest = INT64_MIN;
-    for (const int64_t key : keys) {
-      least = std::min(least, key);
-      greatest = std::max(greatest, key);
-    }
-    const auto distance = [least](int64_t key) { return uint64_t(key) - uint64_t(least); };
-    const int shift = std::max<int>(
-        0, int(std::bit_width(distance(greatest))) - int(std::bit_width(keys.size())) - 1);
-    uint32_t* __restrict const bins = renew(spare_, (distance(greatest) >> shift) + 1);
-    std::fill_n(bins, spare_.size(), 0);
-    uint32_t most = 0;
-    for (const int64_t key : keys) {
-      most = std::max(most, ++bins[distance(key) >> shift]);
-    }
-    std::exclusive_scan(bins, bins + spare_.size(), bins, uint32_t{0});
-    uint32_t* __restrict const out = renew(order, keys.size());
-    for (uint32_t i = 0; i < keys.size(); ++i) {
-      out[bins[distance(keys[i]) >> shift]++] = i;
-    }
-    return most <= kMostForInsertion;
-  }
-
-  void sort_words() {
-    const auto less = [&](uint32_t a, uint32_t b) { return hashes_[a] < hashes_[b]; };
-    if (sort_roughly(hashes_, sorted_)) return insert_each(sorted_, less);
-    const Schema words{.columns = {{}}, .key = {0}};
-    std::ranges::copy(key_order(words, {hashes_.size(), {{.values = hashes_.data()}}}),
-                      sorted_.begin());
-  }
-
-  template <class Less>
-  void sort_groups(const Less& entry_less) {
-    const auto less = [&](uint32_t a, uint32_t b) {
-      return hashes_[a] != hashes_[b] ? hashes_[a] < hashes_[b] : entry_less(a, b);
-    };
-    if (sort_roughly(hashes_, sorted_)) return insert_each(sorted_, less);
-    std::sort(sorted_.begin(), sorted_.end(), less);
-  }
-
-  template <class Less>
-  static void insert_each(std::span<uint32_t> items, const Less& less) {
-    for (size_t next = 1; next < items.size(); ++next) {
-      const uint32_t item = items[next];
-      size_t place = next;
-      for (; place > 0 && less(item, items[place - 1]); --place) {
-        items[place] = items[place - 1];
-      }
-      items[place] = item;
-    }
-  }
-
-  // Whether that is so within the groups of many of the first rows.
-  bool interleave(std::span<const uint32_t> groups, const int64_t* positions) {
-    constexpr size_t kRowsPerTried = 8;
-    constexpr size_t kTriedPerFall = 64;
-    int64_t* const lasts = hashes_.data();
-    const size_t tried = groups.size() / kRowsPerTried;
+  // Sorts the rows of each leading key by position. False if that is needed for many, and they
+  // are then left in any order.
+  bool mend_by(const int64_t* positions, Stretch all) {
+    gather(positions, all.items, all.size);
+    const Stretch others{others_.data(), all.items, all.size};
     size_t falls = 0;
-    for (size_t row = 0; row < tried; ++row) {
-      falls += positions[row] < std::exchange(lasts[groups[row]], positions[row]) ? 1 : 0;
-    }
-    std::fill_n(lasts, sorted_.size(), INT64_MIN);
-    return falls * kTriedPerFall > tried;
-  }
-
-  std::vector<uint32_t> place_rows(std::span<const uint32_t> groups, const int64_t* positions) {
-    uint32_t* __restrict const ends = renew(counts_, sorted_.size());
-    std::fill_n(ends, sorted_.size(), 0);
-    for (const uint32_t group : groups) {
-      ++ends[group];
-    }
-    for (uint32_t begin = 0; const uint32_t group : sorted_) {
-      begin += std::exchange(ends[group], begin);
-    }
-    std::vector<uint32_t> order(groups.size());
-    uint8_t* __restrict const is_unsorted = renew(is_unsorted_, sorted_.size());
-    std::fill_n(is_unsorted, sorted_.size(), 0);
-    int64_t* __restrict const lasts = hashes_.data();
-    std::fill_n(lasts, sorted_.size(), INT64_MIN);
-    const auto place = [&, out = order.data()](uint32_t row) {
-      const uint32_t group = groups[row];
-      if (positions[row] <= lasts[group]) [[unlikely]]
-        is_unsorted[group] = 1;
-      lasts[group] = positions[row];
-      out[ends[group]++] = row;
-    };
-    // The rows are stretches that rise, one from each run. Those of several outputs interleave, so
-    // they are put in order first, unless few have a group to share.
-    const std::span all(positions, groups.size());
-    const auto less = [=](uint32_t a, uint32_t b) { return positions[a] < positions[b]; };
-    if (groups.size() < 2 * sorted_.size() || !interleave(groups, positions)) {
-      std::ranges::for_each(std::views::iota(uint32_t{0}, uint32_t(groups.size())), place);
-    } else {
-      if (sort_roughly(all, by_position_)) insert_each(by_position_, less);
-      std::ranges::for_each(by_position_, place);
-    }
-    if (std::memchr(is_unsorted, 1, sorted_.size()) == nullptr) return order;
-    for (uint32_t i = 0, begin = 0; i < sorted_.size(); begin = ends[sorted_[i++]]) {
-      if (is_unsorted[sorted_[i]] == 0) continue;
-      merge_rises(std::span(order).subspan(begin, ends[sorted_[i]] - begin), less);
-    }
-    return order;
-  }
-
-  template <class Less>
-  void merge_rises(std::span<uint32_t> rows, const Less& less) {
-    if (rows.size() <= kMostForInsertion) return insert_each(rows, less);
-    // Each pass halves the stretches that rise.
-    renew(spare_, rows.size());
-    for (size_t merges = 2; merges > 1; std::ranges::copy(spare_, rows.begin())) {
-      merges = 0;
-      for (auto first = rows.begin(); first != rows.end(); ++merges) {
-        const auto second = std::is_sorted_until(first, rows.end(), less);
-        const auto end = std::is_sorted_until(second, rows.end(), less);
-        std::merge(first, second, second, end, spare_.begin() + (first - rows.begin()), less);
-        first = end;
+    for (size_t at = 1; (at = find_inner_fall(all.words, others.words, at, all.size)) < all.size;) {
+      if (++falls * kRowsPerFall > all.size + kMostForInsertion * kRowsPerFall) return false;
+      size_t begin = at;
+      while (begin > 0 && all.words[begin - 1] == all.words[at]) {
+        --begin;
       }
+      while (at < all.size && all.words[at] == all.words[begin]) {
+        ++at;
+      }
+      by_key_.sort_in_place(others.part(begin, at));
+      require_distinct(all_rise(others.words + begin, at - begin));
     }
+    return true;
   }
 
+  WordSorter by_key_;
+  WordSorter of_positions_;
+  WordSorter of_texts_;
+  int interleave_ = 0;  // So many more buckets' rows are taken to.
+  Unset<int64_t> hashes_;
+  Unset<int64_t> sorted_;
+  Unset<int64_t> others_;
   Unset<uint32_t> by_position_;
-  Unset<uint32_t> groups_;  // By row.
-  Unset<int64_t> hashes_;   // By group, as is the next.
-  Unset<uint8_t> is_unsorted_;
-  Unset<uint32_t> sorted_;  // The groups in key order.
-  Unset<uint32_t> counts_;
-  Unset<uint32_t> spare_;
-  uint32_t last_groups_ = 0;
 };
 
 }  // namespace
 
-bool are_grouped_best(const Schema& schema, const ColumnBatch& rows) {
-  constexpr size_t kTriedRows = 512;
-  constexpr size_t kRowsPerFall = 16;
-  if (schema.key.size() != 2 || schema.columns[schema.key[1]].type != ColumnType::kInt)
-    return false;
-  if (schema.is_hashed()) return true;
-  if (!is_word(schema.columns[schema.key[0]].type) || rows.size < kTriedRows) return false;
-  const auto* const words = static_cast<const int64_t*>(rows.columns[schema.key[0]].values);
-  size_t falls = 0;
-  for (size_t i = 0; i < kTriedRows; ++i) {
-    const size_t row = i * (rows.size - 1) / kTriedRows;
-    falls += words[row + 1] < words[row] ? 1 : 0;
-  }
-  return falls * kRowsPerFall > kTriedRows;
+bool are_grouped_best(const Schema& schema) {
+  const auto has_words = [&](ColumnIndex index) { return is_word(schema.columns[index].type); };
+  if (schema.key.size() > 2 || !has_words(schema.key.back())) return false;
+  return has_words(schema.key.front()) || schema.is_hashed();
 }
 
-std::vector<uint32_t> group_order(const Schema& schema, const ColumnBatch& rows) {
-  if (rows.size == 0) return {};
+void group_order(const Schema& schema, const ColumnBatch& rows, Unset<uint32_t>& order) {
+  if (rows.size == 0) return order.clear();
   thread_local Grouper kept;
-  Grouper own;
-  return (rows.size <= kMostKeptRows ? kept : own).order(schema, rows);
+  rows.size <= kMostKeptRows ? kept.order(schema, rows, order)
+                             : Grouper().order(schema, rows, order);
 }
 
 }  // namespace chunkwise::rows

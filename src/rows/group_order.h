@@ -1,15 +1,18 @@
-// The key order of a bucket: rows with a word or a hashed text, and then a position. It numbers the
-// groups, sorts only those, and puts each row in its group's place. Pure.
+// The key order of a bucket, whose key is a word, or a word or a hashed text and then a position.
+// Its rows mostly come in the order of their positions. So one count of their leading words' high
+// bits puts nearly all in their places, and the few bins that mix keys are sorted again. Pure.
 #pragma once
 
 #include "base/column_batch.h"
+#include "base/unset.h"
 
 namespace chunkwise::rows {
 
-// Whether they have such a key, and are not nearly in order already.
-bool are_grouped_best(const Schema& schema, const ColumnBatch& rows);
+// Whether its rows have such a key.
+bool are_grouped_best(const Schema& schema);
 
-// The rows' numbers in key order. If the leading key is text, its entries must all differ.
-std::vector<uint32_t> group_order(const Schema& schema, const ColumnBatch& rows);
+// The rows' numbers in key order. If the leading key is text, its entries must all differ. Throws
+// kInvalidInput if two have the same key.
+void group_order(const Schema& schema, const ColumnBatch& rows, packed::Unset<uint32_t>& order);
 
 }  // namespace chunkwise::rows

@@ -47,7 +47,8 @@ void OrderedRows::open(std::span<const PackedView> batches, bool sorted) {
   if (sorted) return;
   const ColumnIndex index = schema_.key.front();
   if (is_text(schema_.columns[index].type)) merge_entries(index);
-  order_ = (are_grouped_best(schema_, keys()) ? group_order : key_order)(schema_, keys());
+  if (are_grouped_best(schema_)) return group_order(schema_, keys(), order_);
+  std::ranges::copy(key_order(schema_, keys()), packed::renew(order_, size_));
 }
 
 // Leaves a text column with one entry for each text.
@@ -78,7 +79,8 @@ const ColumnData& OrderedRows::column(ColumnIndex index) {
 
 bool OrderedRows::has_decimal_words(ColumnIndex index) {
   std::optional<bool>& known = has_words_[index];
-  if (!known) known = std::ranges::count(schema_.key, index) == 0 && reader_.has_decimal_words(index);
+  if (!known)
+    known = std::ranges::count(schema_.key, index) == 0 && reader_.has_decimal_words(index);
   return *known;
 }
 
@@ -112,8 +114,8 @@ ColumnView OrderedRows::in_key_order(ColumnIndex index, bool as_words) {
     view.dictionary_id = id_;
     if (!order_.empty()) view.values = gather<uint32_t>(view.values, order_, own.values);
   } else if (field.type == ColumnType::kBool) {
-    view.values = place(static_cast<const uint8_t*>(view.values), own.values,
-                        &packed::RowReader::read_bools);
+    view.values =
+        place(static_cast<const uint8_t*>(view.values), own.values, &packed::RowReader::read_bools);
   } else {
     view.values = place(static_cast<const uint64_t*>(view.values), own.values,
                         &packed::RowReader::read_words);
@@ -199,7 +201,7 @@ ColumnView RowWindow::copy_texts(OrderedRows& rows, std::span<const uint32_t> or
   *packed::renew(shown.offsets, lengths.size() + 1) = 0;
   std::inclusive_scan(lengths.begin(), lengths.end(), shown.offsets.begin() + 1);
   packed::copy_texts(dictionary_.entries,
-      packed::renew(shown.text, dictionary_.text_bytes + sizeof(packed::TextRef)));
+                     packed::renew(shown.text, dictionary_.text_bytes + sizeof(packed::TextRef)));
   std::swap(shown.codes, dictionary_.codes);
   return {shown.codes.data(),
           from.nulls != nullptr ? gather<uint8_t>(from.nulls, order, shown.nulls) : nullptr,

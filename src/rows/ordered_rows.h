@@ -58,12 +58,12 @@ class OrderedRows {
   uint32_t size_ = 0;
   std::vector<ColumnData> columns_;
   std::vector<bool> is_unpacked_;
-  std::vector<std::optional<bool>> has_words_;  // By column.
+  std::vector<std::optional<bool>> has_words_;           // By column.
   std::vector<packed::Unset<packed::TextRef>> entries_;  // By column, once they are asked for.
   std::vector<std::array<Ranked, 2>> ranked_;            // By column: itself, and its words.
   packed::Unset<uint64_t> spare_;
   ColumnBatch keys_;
-  std::vector<uint32_t> order_;
+  packed::Unset<uint32_t> order_;
   packed::TextDictionary dictionary_;
   Bytes spare_text_;
 };

@@ -13,8 +13,8 @@ class RunDealer {
  public:
   explicit RunDealer(const Schema& schema) : schema_(schema) {}
 
-  // `rows` are as pack_in_order takes them. They stay undealt if they are very few, very long, nearly
-  // in order, or have no such key.
+  // `rows` are as pack_in_order takes them. They stay undealt if they are very few, very long,
+  // nearly in order, or have no such key.
   void add(RecordBatch rows, bool are_last);
   void finish(std::vector<PackedRows>& batches);
 

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/key.h"
+#include "base/narrow_rows.h"
 #include "base/vector_clones.h"
 #include "rows/hashed_keys.h"
 #include "rows/text_head.h"
@@ -443,7 +444,13 @@ std::optional<std::pair<Key, Key>> extreme_keys(const Schema& schema, const Colu
   const KeyLess less(schema, rows);
   size_t least = 0;
   size_t greatest = rows.size - 1;
+  const bool has_words = is_word(schema.columns[schema.key[0]].type);
+  const auto* const words = static_cast<const int64_t*>(rows.columns[schema.key[0]].values);
+  const packed::Range range =
+      has_words ? packed::range_of(reinterpret_cast<const uint64_t*>(words), rows.size)
+                : packed::Range();
   for (size_t row = 0; row < rows.size; ++row) {
+    if (has_words && words[row] != range.least && words[row] != range.greatest) continue;
     if (less(row, least)) least = row;
     if (less(greatest, row)) greatest = row;
   }

@@ -18,7 +18,7 @@ inline RunRows dealt_run(const Schema& schema, RecordBatch& rows) {
   RunRows run{schema};
   append_sketches(run.hashes, schema, rows);
   rows::RunDealer dealer(run.schema);
-  if (!dealer.add(rows, /*are_last=*/false, run.batches)) return RunRows::of(schema, rows);
+  dealer.add(rows, /*are_last=*/false);
   dealer.finish(run.batches);
   return run;
 }

@@ -7,6 +7,7 @@
 #include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 #include "machine/objects.h"
+#include "machine/sinks/staging.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -152,8 +153,8 @@ class SinkEmitter {
     f_.store(f_.CreateAdd(tick, f_.word(1)), f_.frame(), offsetof(Frame, clock));
     f_.store(tick, row, offsetof(Cell, word));
     for (size_t i = 0; i < arguments_.size(); ++i)
-      stage(arguments_[i], f_.at(row, (1 + i) * sizeof(Cell)));
-    f_.store(f_.at(row, (1 + arguments_.size()) * sizeof(Cell)), next);
+      stage(arguments_[i], f_.at(row, (1 + i) * staged_calls(arguments_.size()) * sizeof(Cell)));
+    f_.store(f_.at(row, sizeof(Cell)), next);
   }
 
   void stage(Ref part, Wire cell) {

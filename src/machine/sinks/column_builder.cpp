@@ -1,7 +1,9 @@
 #include "machine/sinks/column_builder.h"
 
 #include <algorithm>
+#include <array>
 
+#include "base/vector_clones.h"
 #include "machine/boxes.h"
 #include "machine/table.h"
 
@@ -29,23 +31,85 @@ std::optional<Whole> whole_for(const Machine& machine, Cell cell) {
   return std::ssize(whole.names) == object.size ? std::optional(whole) : std::nullopt;
 }
 
+constexpr size_t kCellsAtOnce = 256;
+
+// Copies all their words, and returns the bits in which any tag differs from `tag`.
+CW_VECTOR_CLONES uint64_t copy_words(const Cell* cells, size_t count, Tag tag,
+                                     int64_t* __restrict words) {
+  uint64_t differences = 0;
+  for (size_t i = 0; i < count; ++i) {
+    differences |= static_cast<uint64_t>(cells[i].tag) ^ static_cast<uint64_t>(tag);
+    words[i] = cells[i].word;
+  }
+  return differences;
+}
+
 }  // namespace
+
+void append_words(std::span<const Cell> cells, std::vector<uint64_t>& words) {
+  std::array<int64_t, kCellsAtOnce> some;  // NOLINT(*-member-init)
+  for (size_t count = 0; !cells.empty(); cells = cells.subspan(count)) {
+    count = std::min(cells.size(), some.size());
+    copy_words(cells.data(), count, Tag::kInt, some.data());
+    const auto* const first = reinterpret_cast<const uint64_t*>(some.data());
+    words.insert(words.end(), first, first + count);
+  }
+}
 
 Whole whole_of(const Program& program, Tag tag, int64_t number) {
   if (kFixedFields.has(tag)) return Whole::named_tuple(program, number);
   return tag == Tag::kRecord ? Whole::record_of(program) : Whole();
 }
 
-size_t ColumnBuilder::push_words(const Cell* cells, size_t stride, size_t count) {
-  size_t alike = 0;
-  while (alike < count && cells[alike * stride].tag == packed_)
-    ++alike;
-  if (alike == 0) return 0;
-  flat_.words.resize(flat_.size() + alike);
-  int64_t* const words = flat_.words.data() + flat_.size() - alike;
-  for (size_t i = 0; i < alike; ++i)
-    words[i] = cells[i * stride].word;
-  return alike;
+size_t ColumnBuilder::push_words(std::span<const Cell> cells) {
+  std::array<int64_t, kCellsAtOnce> words;  // NOLINT(*-member-init)
+  size_t count = 0;
+  const auto extend = [&](size_t end) {
+    for (; count < std::min(end, cells.size()) && cells[count].tag == packed_; ++count)
+      words[count] = cells[count].word;
+  };
+  // Where stretches are short, trying all for each would take far longer.
+  constexpr size_t kTried = 12;
+  extend(kTried);
+  if (count == kTried) {
+    const size_t all = std::min(cells.size(), words.size());
+    copy_words(cells.data(), all, packed_, words.data()) == 0 ? void(count = all) : extend(all);
+  }
+  flat_.words.insert(flat_.words.end(), words.data(), words.data() + count);
+  return count;
+}
+
+size_t ColumnBuilder::push_fields(Kind kind, const ColumnView& column, uint64_t version,
+                                  std::span<const Cell> cells) {
+  const auto code_of = [](Cell cell) { return static_cast<uint32_t>(cell.word); };
+  if (form_ != Form::kFlat) {
+    push_value(Value::of_text(kind, std::string(column.entry(code_of(cells[0])))));
+    return 1;
+  }
+  const int64_t index = cells[0].word >> kFieldCodeBits;
+  auto field = std::ranges::find(fields_, index, &Field::column);
+  if (field == fields_.end()) field = fields_.insert(field, {static_cast<ColumnIndex>(index)});
+  if (std::exchange(field->version, version) != version) {
+    field->known_from = entries_taken_ + std::max<size_t>(flat_.offsets.size(), 1);
+  }
+  if (field->marks.size() < column.dictionary_size) field->marks.resize(column.dictionary_size);
+  uint64_t* const marks = field->marks.data();
+  const uint64_t first = entries_taken_ + 1;
+  const uint64_t known_from = std::max(field->known_from, first);
+  const size_t most = kind == flat_.kind ? std::min(cells.size(), kCellsAtOnce) : 1;
+  std::array<int64_t, kCellsAtOnce> entries;  // NOLINT(*-member-init)
+  size_t count = 0;
+  for (; count < most; ++count) {
+    const Cell cell = cells[count];
+    if (cell.tag != kFieldTag || cell.word >> kFieldCodeBits != index) break;
+    uint64_t& mark = marks[code_of(cell)];
+    if (mark < known_from) [[unlikely]]
+      mark = first + flat_.add_entry(column.entry(code_of(cell)));
+    entries[count] = static_cast<int64_t>(mark - first);
+  }
+  if (kind != flat_.kind) return push_flat(kind, entries[0]), 1;
+  flat_.words.insert(flat_.words.end(), entries.data(), entries.data() + count);
+  return count;
 }
 
 bool ColumnBuilder::has_names(const Table& table) {
@@ -116,7 +180,11 @@ void ColumnBuilder::push_value(const Value& value) {
 void ColumnBuilder::push_other(const Machine& machine, Cell cell) {
   const auto kind = static_cast<Kind>(cell.tag);
   if (form_ == Form::kFlat && has_entries(kind)) {
-    return push_text(kind, {static_cast<uint64_t>(cell.word)}, [&] { return atom_of(cell).text; });
+    if (recent_.empty()) recent_.resize(size_t{1} << kRecentBits);
+    Recent& recent =
+        recent_[static_cast<uint64_t>(cell.word) * kHashMultiplier >> (64 - kRecentBits)];
+    if (recent.atom != cell.word) recent = {cell.word, flat_.add_entry(atom_of(cell).text)};
+    return kind == flat_.kind ? flat_.words.push_back(recent.entry) : push_flat(kind, recent.entry);
   }
   if (form_ == Form::kFlat && is_flat(kind) && !is_object(cell)) {
     return push_flat(kind, kind == Kind::kNone ? 0 : cell.word);
@@ -150,9 +218,8 @@ ValueColumn ColumnBuilder::take() {
   forget_texts();
   if (!flat_.nones.empty()) flat_.nones.resize(flat_.size());
   Scalars taken = std::exchange(flat_, {});
-  // The next portion of calls is about as large.
-  constexpr size_t kMostReserved = 1 << 15;
-  if (taken.size() < kMostReserved) flat_.words.reserve(taken.size() + taken.size() / 2);
+  entries_taken_ += taken.offsets.size();
+  if (taken.size() < kMostReservedCalls) flat_.words.reserve(taken.size() + taken.size() / 2);
   return ValueColumn::of_scalars(std::move(taken));
 }
 

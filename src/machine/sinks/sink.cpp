@@ -4,12 +4,10 @@
 
 #include "base/probe.h"
 #include "machine/order.h"
+#include "machine/sinks/staging.h"
 
 namespace chunkwise::codegen {
 namespace {
-
-// They stay in the first-level cache until they are flushed.
-constexpr size_t kStagedCells = 1024;
 
 // Whether keys that miss the sink's key index are sure to be new.
 bool has_distinct_words(const Manifest& manifest, SinkIndex sink) {
@@ -48,9 +46,9 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
     groups_.emplace(machine, forms_.first(sink_.keys));
   }
   if (strategy_ == Strategy::kList || strategy_ == Strategy::kFirstFew) {
-    const size_t stride = 1 + columns_.size();
-    staged_.resize((kStagedCells / stride + 1) * stride);
-    state_.staged_end = staged_.data() + staged_.size();
+    const size_t calls = staged_calls(columns_.size());
+    staged_.resize((1 + columns_.size()) * calls);
+    state_.staged_end = staged_.data() + calls;
   }
   state_.limit = options.limit;
   clear();
@@ -110,43 +108,28 @@ ValueColumn NativeSink::take_column(const Form& form, std::span<ColumnBuilder>& 
 }
 
 void NativeSink::flush() {
-  const size_t stride = 1 + columns_.size();
-  const Cell* const cells = staged_.data();
-  if (state_.staged == cells) return;
-  const size_t count = (std::exchange(state_.staged, staged_.data()) - cells) / stride;
-  ticks_.resize(ticks_.size() + count);
-  for (size_t row = 0; uint64_t& tick : std::span(ticks_).last(count))
-    tick = cells[row++ * stride].word;
-  for (size_t i = 0; i < columns_.size(); ++i) {
-    for (size_t row = 0; row < count;) {
-      row += push_staged(columns_[i], cells + row * stride + 1 + i, stride, count - row);
+  const size_t count = std::exchange(state_.staged, staged_.data()) - staged_.data();
+  if (count == 0) return;
+  append_words({staged_.data(), count}, ticks_);
+  const Cell* first = staged_.data();
+  for (ColumnBuilder& column : columns_) {
+    first += state_.staged_end - staged_.data();
+    for (std::span cells(first, count); !cells.empty();) {
+      cells = cells.subspan(push_staged(column, cells));
     }
   }
 }
 
 // Pushes the first cell and those like it that follow, and returns how many that was.
-inline size_t NativeSink::push_staged(ColumnBuilder& column, const Cell* cells, size_t stride,
-                                      size_t count) {
-  if (cells->tag != kFieldTag) {
-    column.push_back(machine_, *cells);
-    return 1 + (count > 1 ? column.push_words(cells + stride, stride, count - 1) : 0);
+inline size_t NativeSink::push_staged(ColumnBuilder& column, std::span<const Cell> cells) {
+  if (cells[0].tag != kFieldTag) {
+    column.push_back(machine_, cells[0]);
+    return 1 + column.push_words(cells.subspan(1));
   }
-  const auto field = static_cast<ColumnIndex>(cells->word >> kFieldCodeBits);
+  const auto field = static_cast<ColumnIndex>(cells[0].word >> kFieldCodeBits);
   const bool is_str = machine_.program().schema.columns[field].type == ColumnType::kStr;
-  const Kind kind = is_str ? Kind::kStr : Kind::kBytes;
-  // An atom's name has no version, and a dictionary's is never zero.
-  const uint64_t version = dictionaries_.changes(field);
-  const auto read = [&](uint64_t word) {
-    return frame_.columns[field].entry(static_cast<uint32_t>(word));
-  };
-  const auto is_alike = [field](Cell cell) {
-    return cell.tag == kFieldTag && static_cast<ColumnIndex>(cell.word >> kFieldCodeBits) == field;
-  };
-  if (const size_t pushed = column.push_texts(kind, version, cells, stride, count, is_alike, read))
-    return pushed;
-  column.push_text(kind, {static_cast<uint64_t>(cells->word), version},
-                   [&] { return read(cells->word); });
-  return 1;
+  return column.push_fields(is_str ? Kind::kStr : Kind::kBytes, frame_.columns[field],
+                            dictionaries_.changes(field), cells);
 }
 
 uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
@@ -261,7 +244,9 @@ CallTable NativeSink::take() {
     table = collector_->take();
   } else {
     flush();
-    table.ticks = ticks_;
+    table.ticks = std::move(ticks_);
+    ticks_ = {};
+    if (table.size() < kMostReservedCalls) ticks_.reserve(table.size() + table.size() / 2);
     table.keys = take_keys();
     std::span operands = std::span(columns_).subspan(key_cells_);
     const bool are_states = strategy_ == Strategy::kLast || strategy_ == Strategy::kBestOne;

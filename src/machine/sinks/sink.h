@@ -45,7 +45,7 @@ class NativeSink {
   void collect(std::span<const Cell> arguments);
   void hand_over_to_collector();
   std::vector<ValueColumn> take_keys();
-  size_t push_staged(ColumnBuilder& column, const Cell* cells, size_t stride, size_t count);
+  size_t push_staged(ColumnBuilder& column, std::span<const Cell> cells);
   // Uses up the front of `columns`.
   ValueColumn take_column(const Form& form, std::span<ColumnBuilder>& columns) const;
   std::span<Cell> state_of(uint32_t group) { return {&states_[size_t{group} * width_], width_}; }
