@@ -172,6 +172,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Hash buckets in place of sorted parts](hash-buckets.md)
 - [One deal fewer, and few owners](one-deal-and-few-owners.md)
 - [Pieces deal their own rows](dealing-in-pieces.md)
+- [Narrow rows](narrow-rows.md)
 
 ## Native code and the Python engine
 
