@@ -7,6 +7,7 @@ import contextlib
 import heapq
 import itertools
 import json
+import os
 import random
 import signal
 import subprocess
@@ -22,6 +23,7 @@ from typing import Any, NamedTuple
 
 import chunkwise
 from chunkwise.command import find_program
+from chunkwise.transport import Transport
 
 ZONES = 3
 BATCH = 10
@@ -69,6 +71,7 @@ class Fleet:
         self._settings = settings
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self._keys = folder / "keys"
+        self.cores: list[list[int]] = []  # Of each zone, if they are kept apart.
         subprocess.run(
             [find_program(), "init", "--dir", self._keys], check=True, stdout=subprocess.DEVNULL
         )
@@ -88,6 +91,8 @@ class Fleet:
     def launch(self, node: int, program: str, *more: str) -> subprocess.Popen[bytes]:
         settings = dict(self._settings, failure_domain=f"zone{node % ZONES}")
         line = [program, "node", f"--dir={self.folder}/{node}", f"--credentials={self._keys}"]
+        if self.cores:
+            line = ["taskset", "-c", ",".join(map(str, self.cores[node % ZONES])), *line]
         line += [f"--address={self.addresses[node]}", "--seed=" + ",".join(self.addresses[:ZONES])]
         line += [f"--set={name}={value}" for name, value in settings.items()]
         with open(self.folder / f"{node}.log", "a") as log:
@@ -127,23 +132,31 @@ class Fleet:
     def status(self) -> Any:
         return json.loads(self.succeed("status", "--json"))
 
-    def connect(self) -> chunkwise.Database:
-        return chunkwise.connect(self.addresses, token=(self._keys / "token").read_text().strip())
+    def connect(self, only: str | None = None) -> chunkwise.Database:
+        token = (self._keys / "token").read_text().strip()
+        if only:
+            addresses = [only]
+            return chunkwise.Database(Transport(lambda: addresses, token, None))
+        return chunkwise.connect(self.addresses, token=token)
 
     def zone(self, zone: int) -> range:
         return range(zone, len(self.addresses), ZONES)
 
-    def roll_zone(self, zone: int, program: str) -> None:
-        self.succeed("maintenance", f"--domain=zone{zone}", "--minutes=30")
-        self.succeed("can-stop", f"--domain=zone{zone}", "--wait=120")
-        self.stop(self.zone(zone))
-        self.start(self.zone(zone), program)
-        self.succeed("maintenance", f"--domain=zone{zone}", "--end")
+    def roll_zone(self, zone: int, program: str, pause: float = 0) -> None:
+        self._roll(f"--domain=zone{zone}", self.zone(zone), program, pause)
 
-    def roll_node(self, node: int, program: str, how: int = signal.SIGTERM) -> None:
-        self.succeed("can-stop", self.addresses[node], "--wait=120")
-        self.stop([node], how)
-        self.start([node], program)
+    def roll_node(self, node: int, program: str, pause: float = 0) -> None:
+        self._roll(self.addresses[node], [node], program, pause)
+
+    def _roll(self, which: str, nodes: Sequence[int], program: str, pause: float) -> None:
+        """The pauses stand for the time that an operator takes to get to the next step."""
+        self.succeed("maintenance", which, "--minutes=30")
+        self.succeed("can-stop", which, "--wait=120")
+        time.sleep(pause / 4)
+        self.stop(nodes)
+        self.start(nodes, program)
+        time.sleep(pause)
+        self.succeed("maintenance", which, "--end")
 
     def _is_healthy(self, node: int) -> bool:
         with contextlib.suppress(OSError):
@@ -285,8 +298,9 @@ def main() -> None:
     parser.add_argument("--accounts", type=int, default=40_000, help="each has 50 records")
     parser.add_argument("--by", choices=("zone", "node"), default="zone")
     parser.add_argument("--shuffled", action="store_true", help="take the nodes in any order")
+    parser.add_argument("--shared-cores", action="store_true", help="zones slow each other down")
     parser.add_argument("--calm", type=float, default=12, help="seconds before and after")
-    parser.add_argument("--between", type=float, default=6, help="seconds after each zone")
+    parser.add_argument("--between", type=float, default=3, help="seconds after each zone")
     parser.add_argument("--port", type=int, default=7400)
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     options = parser.parse_args()
@@ -306,18 +320,24 @@ def main() -> None:
             random.Random(1).shuffle(nodes)
         for node in nodes:
             if options.by == "node":
-                fleet.roll_node(node, program)
-                time.sleep(options.between * ZONES / len(nodes))
+                fleet.roll_node(node, program, pause=0.6)
             elif node < ZONES:
-                fleet.roll_zone(node, program)
+                fleet.roll_zone(node, program, pause=2)
                 time.sleep(options.between)
 
     ports = range(options.port, options.port + options.nodes)
     with tempfile.TemporaryDirectory() as folder, Fleet(Path(folder), ports, settings) as fleet:
+        if not options.shared_cores:
+            cores = sorted(os.sched_getaffinity(0))
+            *fleet.cores, own = (cores[part :: ZONES + 1] for part in range(ZONES + 1))
+            os.sched_setaffinity(0, own)
         fleet.found(find_program())
         load = Load(fleet, options.accounts, ranges=4 * options.nodes)
+        for address in fleet.addresses:
+            with contextlib.closing(fleet.connect(only=address)) as db:
+                db.table("t").run(best_paid)
         with load.running(clients, pause=0.04):
-            time.sleep(options.calm / 2)
+            time.sleep(options.calm / 4)
             during("usual", lambda: time.sleep(options.calm))
             during("upgrade", lambda: roll(options.next, range(ZONES)))
             during("roll-back", lambda: roll(find_program(), reversed(range(ZONES))))

@@ -323,7 +323,8 @@ catalog::Holders HeadRole::best_of(const Round& round, catalog::Holders up,
   const Peers& peers = context_.peers;
   std::erase_if(up, [&](auto node) { return !may_serve(context_.view, NodeId{node}, round); });
   const auto is_avoided = [&](auto node) {
-    return round.source.inventory.avoided.contains(NodeId{node});
+    return round.source.inventory.avoided.contains(NodeId{node}) ||
+           context_.view.layout().in_maintenance().contains(NodeId{node});
   };
   if (!std::ranges::all_of(up, is_avoided)) std::erase_if(up, is_avoided);
   catalog::Holders prompt = up;

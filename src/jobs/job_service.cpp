@@ -484,6 +484,7 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
 bool JobService::is_better_elsewhere(const ReadPoint& point, const JobRequest& request,
                                      const JobNeeds& needs) const {
   const jobs::Context& context = parts_->context;
+  if (context.view.layout().in_maintenance().contains(context.view.self())) return true;
   if (!context.view.has_other_crews()) return false;
   Result<std::string> libraries =
       capture([&] { return context.executor.libraries_for(request, needs); });

@@ -90,7 +90,8 @@ class Node {
             [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this),
             boot_id().value_or(std::string(kUnknownMachine)), seconds_since_boot),
         executor_(make_process_executor(
-            env, settings.worker, std::bind_front(&ApiServer::may_read, &api_), options.folder)),
+            env, settings.worker, std::bind_front(&ApiServer::may_read, &api_), options.folder,
+            std::bind_front(&Node::starts_in_maintenance, this))),
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings, options.folder) {
     // On the event loop, so that the new log answers nobody meanwhile.
@@ -110,12 +111,31 @@ class Node {
     // The next start may lack --found.
     if (found) co_await within(kFoundingTimeout, store_.ready());
     co_await within(kLeavingTimeout, jobs_.leave());
-    co_await attempt(with_timeout(kHandOverTimeout, store_.member().hand_over()));
+    co_await attempt(with_timeout(kHandOverTimeout, store_.member().hand_over(heir())));
     co_await api_.hand_over_jobs();
     co_await within(kAuditTimeout, api_.flush_audit());
   }
 
  private:
+  Task<bool> starts_in_maintenance() {
+    co_await store_.ready();
+    co_return store_.view().layout().in_maintenance().contains(store_.view().self());
+  }
+
+  // Those in maintenance may be stopping along with this node. Otherwise the log chooses.
+  std::optional<Address> heir() {
+    const Layout& layout = store_.view().layout();
+    if (layout.in_maintenance().empty()) return std::nullopt;
+    std::vector<LogSeatStatus> seats = store_.member().status().seats;
+    std::erase_if(seats, [&](const LogSeatStatus& seat) {
+      const NodeInfo* node = layout.node_at(seat.address);
+      return node == nullptr || node->maintenance || seat.address == env_.address() ||
+             !seat.voter || !seat.in_touch || seat.standing != Standing::kSound;
+    });
+    if (seats.empty()) return std::nullopt;
+    return std::ranges::max(seats, {}, &LogSeatStatus::synced).address;
+  }
+
   // So that --found is spent on every machine that can keep the record, not only the founder's.
   // One that has joined without seeds is known to be alone.
   Task<> keep_records_once_joined(NodeOptions options) {

@@ -159,6 +159,14 @@ class ProcessExecutor final : public Executor {
     tasks_.spawn(follow_library_files());
   }
 
+  // The zygote takes a third of a second to start.
+  void warm_up_if(std::function<Task<bool>()> expects_jobs) {
+    tasks_.spawn([this, expects_jobs = std::move(expects_jobs)]() -> Task<> {
+      if (co_await expects_jobs())
+        std::ignore = capture([&] { return nursery_.fork(Role::kDriver, {}); });
+    });
+  }
+
   size_t slots() const override { return slots_; }
   const std::string& cpu_level() const override { return cpu_level_; }
 
@@ -380,10 +388,13 @@ class ProcessExecutor final : public Executor {
 }  // namespace worker
 
 std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings, MayRead may_read,
-                                                std::filesystem::path folder) {
+                                                std::filesystem::path folder,
+                                                std::function<Task<bool>()> expects_jobs) {
   settings.folder = std::move(folder);
   if (settings.workers == 0) settings.workers = usable_cores();
-  return std::make_unique<worker::ProcessExecutor>(env, settings, std::move(may_read));
+  auto executor = std::make_unique<worker::ProcessExecutor>(env, settings, std::move(may_read));
+  if (expects_jobs) executor->warm_up_if(std::move(expects_jobs));
+  return executor;
 }
 
 }  // namespace chunkwise

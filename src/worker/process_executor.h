@@ -1,5 +1,6 @@
 // Runs job code in sandboxed processes: a fresh driver for each job, and long-lived workers for
-// pieces. Nothing is started until the first job needs it. The program's main() must begin with
+// pieces. Nothing is started until the first job needs it, or `expects_jobs` says so.
+// The program's main() must begin with
 // run_zygote_if_asked (zygote.h). For the node's thread only, except as Executor says.
 #pragma once
 
@@ -15,6 +16,7 @@ namespace chunkwise {
 using MayRead = std::function<bool(const std::string& user, TableId table)>;
 
 std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings, MayRead may_read,
-                                                std::filesystem::path folder = {});
+                                                std::filesystem::path folder = {},
+                                                std::function<Task<bool>()> expects_jobs = {});
 
 }  // namespace chunkwise

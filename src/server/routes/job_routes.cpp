@@ -316,7 +316,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
       call.context.jobs.is_better_elsewhere(point, request, origin.needs)) {
     CW_PROBE("server.job_sent_elsewhere");
     throw Error(ErrorCode::kUnavailable,
-                "few nodes have the build and the libraries of {}; try another node",
+                "{} is in maintenance, or few nodes have its build and libraries; try another node",
                 call.context.env.address());
   }
   cancel_replaced_job(call);
