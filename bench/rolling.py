@@ -150,8 +150,11 @@ class Fleet:
 
     def _roll(self, which: str, nodes: Sequence[int], program: str, pause: float) -> None:
         """The pauses stand for the time that an operator takes to get to the next step."""
-        self.succeed("maintenance", which, "--minutes=30")
         self.succeed("can-stop", which, "--wait=120")
+        deadline = time.monotonic() + 60
+        while not all(node["up"] for node in self.status()["nodes"]):
+            assert time.monotonic() < deadline, "some node is still taken to be down"
+        self.succeed("maintenance", which, "--minutes=30")
         time.sleep(pause / 4)
         self.stop(nodes)
         self.start(nodes, program)

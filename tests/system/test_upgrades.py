@@ -16,7 +16,9 @@ CLIENTS = {"write": 1, "get": 1, "totals": 1, "best_paid": 1}
 
 @pytest.fixture
 def fleet(tmp_path):
-    with Fleet(tmp_path, free_ports(6), {**SETTINGS, **FIXED_RANGES}) as made:
+    with Fleet(
+        tmp_path, free_ports(6), {**SETTINGS, **FIXED_RANGES, "replace_after": "1h"}
+    ) as made:
         made.found(find_program())
         yield made
         for node in range(6):
