@@ -357,6 +357,10 @@ bool has_virtual_subclasses(py::handle type) {
   return py::getattr(type, "_is_protocol", py::none()).ptr() == Py_True;
 }
 
+bool is_frozen_class(py::handle type) {
+  return kind_of_class(type) == ClassKind::kDataclass && outline_of(type).frozen;
+}
+
 bool has_dict(py::handle type) {
   return reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
 }
@@ -364,7 +368,8 @@ bool has_dict(py::handle type) {
 bool takes_attribute(py::handle type, const std::string& name) {
   const auto member = find_member(type, name);
   if (member && Py_IS_TYPE(member->value.ptr(), &PyMemberDescr_Type)) return true;
-  return has_dict(type) && (!member || Py_TYPE(member->value.ptr())->tp_descr_get == nullptr);
+  return has_dict(type) && (!member || Py_TYPE(member->value.ptr())->tp_descr_get == nullptr ||
+                            (member->is_field && PyFunction_Check(member->value.ptr())));
 }
 
 bool is_code(py::handle object) {

@@ -33,7 +33,8 @@ bool is_copy_hook(std::string_view name);
 // Whether isinstance() could find an instance of a class that does not derive from it.
 bool has_virtual_subclasses(py::handle type);
 
-bool has_dict(py::handle type);  // Whether its instances take any attribute.
+bool is_frozen_class(py::handle type);  // A dataclass that is.
+bool has_dict(py::handle type);         // Whether its instances take any attribute.
 
 // Whether assigning the attribute only stores it in the instance.
 bool takes_attribute(py::handle type, const std::string& name);

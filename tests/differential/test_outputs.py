@@ -91,7 +91,7 @@ def test_a_long_list_that_is_only_searched_costs_nothing_to_watch(setup, mode):
     source = (
         f"import random\ndef job(txns, wanted):\n    {setup}\n"
         "    rng, drawn = random.Random(1), []\n    for t in txns:\n"
-        "        if t.seq in wanted: drawn.append(rng.random())\n    return drawn\n"
+        "        if t.seq in wanted: drawn.append(rng.gauss())\n    return drawn\n"
     )
     parameters = {"wanted": list(range(0, 6000, 2))}
     before = harness.check(

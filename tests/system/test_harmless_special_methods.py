@@ -21,7 +21,7 @@ def graph_and_sample(rows: Any) -> Any:
     for t in rows:
         graph.edges[t.n % 7].add(t.n % 5)
     draw = random.Random(1)
-    sample = [t.n for t in rows if t.n % 100 == 0 and draw.random() < 0.5]
+    sample = [t.n for t in rows if t.n % 100 == 0 and draw.gauss() < 0]
     return len(graph), len(sample)
 
 
@@ -30,7 +30,7 @@ def graph_and_best_of_sample(rows: Any) -> Any:
     for t in rows:
         graph.edges[t.n % 7].add(t.n % 5)
     draw = random.Random(1)
-    best = heapq.nlargest(3, (t.n for t in rows if t.n % 100 == 0 and draw.random() < 0.5))
+    best = heapq.nlargest(3, (t.n for t in rows if t.n % 100 == 0 and draw.gauss() < 0))
     return len(graph), best
 
 

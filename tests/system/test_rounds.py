@@ -246,7 +246,7 @@ def test_each_job_computes_with_its_own_large_parameter(cluster):
 
 def draws(entries):
     rng = random.Random(1)
-    return [rng.random() for e in entries if e.amount == 7]
+    return [rng.gauss() for e in entries if e.amount == 7]
 
 
 def test_a_node_whose_cell_has_none_of_a_table_does_not_take_it_for_empty(cluster):

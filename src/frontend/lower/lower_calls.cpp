@@ -54,6 +54,16 @@ bool holds_generator(const Operand& value) {
   return value.form == Form::kGenerator || std::ranges::any_of(value.items, holds_generator);
 }
 
+// Whether the function uses its `**keywords` only as such.
+bool is_only_passed_on(const Node& function, const std::string& name) {
+  bool only = true;
+  walk(function, [&](const Node& node) {
+    return only &= !node.is_name(name) ||
+                   (node.parent->type == "keyword" && node.parent->word("arg").empty());
+  });
+  return only;
+}
+
 bool is_super(const Node& node) {
   return node.kind == Syntax::kCall && node.at("func").is_name("super");
 }
@@ -232,20 +242,21 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
     return call(attribute(object, name, nullptr), arguments);
   };
   const auto otherwise = [&](const Operand& object) {
-    const bool lazy =
-        arguments.positional.size() == 1 && arguments.positional.front().form == Form::kGenerator;
-    if (lazy && assumptions_.stored_methods.contains(name))
+    const bool may_be_lazy =
+        arguments.positional.size() == 1 && is_generator(arguments.positional.front());
+    const bool lazy = may_be_lazy && arguments.positional.front().form == Form::kGenerator;
+    if (may_be_lazy && assumptions_.stored_methods.contains(name))
       throw Unsupported{"a generator for a function that an attribute may hold"};
-    if (lazy) draining_methods_.insert(name);
+    if (may_be_lazy) draining_methods_.insert(name);
     Arguments given = arguments;
-    const bool loops = name == Operation::kUpdate && lazy;
+    const bool loops = name == Operation::kUpdate && may_be_lazy;
     if (const auto live = loops ? settled_value(object) : std::nullopt) {
       const std::string type = library_name(py::type::handle_of(*live)).value_or("");
       Arguments all = given;
       all.prepend(object);
       if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;
     }
-    if (lazy && name == Operation::kExtend)
+    if (may_be_lazy && name == Operation::kExtend)
       return call_helper("extend", {object, given.positional.front()});
     if (lazy && name == Operation::kUpdate && given.names.empty())
       return update_from(object, given.positional.front());
@@ -375,10 +386,17 @@ Activation& Lowerer::activate(const Operand& function, const std::vector<Operand
     callee.builtins = function.object.attr("__builtins__");
   }
   declare_locals(callee);
+  const auto dict_of = [&](const Operand& keywords) {
+    return keywords.names.empty() ? emit(Op::kMakeDict, {})
+                                  : call_dict({.names = keywords.names, .values = keywords.items});
+  };
   Signature signature = signature_of(*callee.function);
   signature.names.insert(signature.names.end(), {signature.rest, signature.rest_keywords});
   for (size_t i = first; i < values.size(); ++i) {
-    if (!signature.names[i].empty()) assign_local(callee, signature.names[i], values[i]);
+    if (signature.names[i].empty()) continue;
+    const bool is_dict = values[i].form == Form::kKeywords &&
+                         !is_only_passed_on(*callee.function, signature.names[i]);
+    assign_local(callee, signature.names[i], is_dict ? dict_of(values[i]) : values[i]);
   }
   return callee;
 }

@@ -158,6 +158,7 @@ FunctionIndex Lowerer::function_value(const py::object& callable) {
     });
     return index;
   } catch (const Unsupported& unsupported) {
+    if (node != nullptr) passed_functions_.push_back(callable.ptr());  // A number would do.
     throw NotPlainData(unsupported.what);
   }
 }

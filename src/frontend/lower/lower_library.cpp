@@ -15,10 +15,6 @@
 namespace chunkwise {
 namespace {
 
-bool is_generator(const Operand& operand) {
-  return operand.form == Form::kGenerator;
-}
-
 bool is_constant_text(const Operand& operand) {
   return operand.form == Form::kConstant && PyUnicode_CheckExact(operand.object.ptr());
 }
@@ -296,6 +292,42 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   if (name == Operation::kOperatorIndex && first.form == Form::kConstant &&
       PyLong_CheckExact(first.object.ptr())) {
     return first;
+  }
+  const bool setting = name == "builtins.setattr" && given.size() == 3;
+  if (setting || (name == Operation::kGetattr && given.size() == 2 && source_.has_word("setattr") &&
+                  !settled_value(given[1]))) {
+    const auto use = [&](const Operand& object, const std::string& field) {
+      if (!setting) return attribute(object, field, call_site_);
+      return set_attribute(object, field, given[2], call_site_), Operand::none();
+    };
+    if (const auto known = settled_value(given[1]); known && PyUnicode_CheckExact(known->ptr()))
+      return use(first, known->cast<std::string>());
+    // A dataclass's fields are tried in turn.
+    const Typed by_field = [&](const Operand& object) {
+      const std::vector<FieldOfClass> fields = fields_of(class_of(object));
+      const std::function<Operand(size_t)> from = [&](size_t i) {
+        if (i == fields.size()) return out_->stop(""), Operand::none();
+        return choose(
+            emit(Op::kCompare, {given[1], Operand::constant(py::str(fields[i].name))}, "=="),
+            [&] { return use(object, fields[i].name); }, [&] { return from(i + 1); });
+      };
+      return from(0);
+    };
+    const Typed plain = [&](const Operand& object) {
+      std::vector<Operand> all = given;
+      all[0] = object;
+      return emit(Op::kCallLibrary, all, name);
+    };
+    const Typed typed = [&](const Operand& object) {
+      const py::object type = class_of(object);
+      return type && kind_of_class(type) == ClassKind::kDataclass ? by_field(object)
+                                                                  : plain(object);
+    };
+    if (function_ == program_.body && first.form == Form::kRegister)
+      return dispatch(first, "__dataclass_fields__", nullptr, typed, plain);
+    if (function_ == program_.body && class_of(first) &&
+        kind_of_class(class_of(first)) == ClassKind::kDataclass)
+      return by_field(first);
   }
   const bool getting = name == Operation::kGetattr && (given.size() == 2 || given.size() == 3);
   if (!getting && !(name == Operation::kHasattr && given.size() == 2)) return std::nullopt;

@@ -164,7 +164,8 @@ Operand Lowerer::with_arguments(const Node& call, const Operand& callee, const C
   const size_t plain = given.positional.size() - starred.size();
   const auto [least, most] = arity_of(callee).value_or(std::pair(0, plain + kMostStarredItems));
   std::vector<uint32_t> lengths;
-  for (uint32_t length = 1; plain + length * starred.size() <= most; ++length) {
+  for (uint32_t length = arity_of(callee) ? 0 : 1; plain + length * starred.size() <= most;
+       ++length) {
     if (plain + length * starred.size() + given.names.size() >= least) lengths.push_back(length);
   }
   const auto call_with = [&](uint32_t length) {

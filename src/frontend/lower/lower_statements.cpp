@@ -389,17 +389,22 @@ void Lowerer::for_statement(const Node& node) {
       out_->block(
           label, [&] { turn(item, out_->exit(Op::kLeave, whole), out_->exit(Op::kLeave, label)); });
     };
-    if (iterable.form == Form::kGenerator) {
-      run_generator(iterable, inlined_turn);
-    } else if (const auto items = unrolled(iterable)) {
-      std::ranges::for_each(*items, inlined_turn);
-    } else {
-      const Label loop = out_->new_label();
-      const Jump leave = out_->exit(Op::kLeave, node.list("orelse").empty() ? loop : whole);
-      out_->for_each(loop, reg(iterable), [&](Register item) {
-        turn(Operand::in(item), leave, out_->exit(Op::kContinue, loop));
-      });
-    }
+    const Typed go_through = [&](const Operand& source) {
+      if (source.form == Form::kGenerator) {
+        run_generator(source, inlined_turn);
+      } else if (const auto items = unrolled(source)) {
+        std::ranges::for_each(*items, inlined_turn);
+      } else {
+        const Label loop = out_->new_label();
+        const Jump leave = out_->exit(Op::kLeave, node.list("orelse").empty() ? loop : whole);
+        out_->for_each(loop, reg(source), [&](Register item) {
+          turn(Operand::in(item), leave, out_->exit(Op::kContinue, loop));
+        });
+      }
+      return Operand::none();
+    };
+    is_generator(iterable) && iterable.form == Form::kChoice ? for_each_choice(iterable, go_through)
+                                                             : go_through(iterable);
     statements(node.list("orelse"));
   });
 }

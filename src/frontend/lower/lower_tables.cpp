@@ -254,7 +254,9 @@ Operand Lowerer::for_each_choice(const Operand& choice, const Typed& use) {
 // For `**options`.
 Operand Lowerer::keywords_in(const Node& node) {
   Operand options = [&] {
-    const Scoped wanted(any_dict_is_table_, node.kind == Syntax::kName);
+    const Scoped wanted(any_dict_is_table_,
+                        node.kind == Syntax::kName || (node.kind == Syntax::kAttribute &&
+                                                       node.at("value").kind == Syntax::kName));
     return expression(node);
   }();
   if (options.form != Form::kContainer || !PyDict_CheckExact(options.object.ptr())) return options;

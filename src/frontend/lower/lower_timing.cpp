@@ -223,6 +223,7 @@ bool Lowerer::is_surely_started(const Node& iterator) const {
 // What a generator that starts later is to go through. CPython makes its iterator now.
 Operand Lowerer::waiting(const Operand& iterable) {
   return own_iterator(iterable, [&](const Operand& plain) -> Operand {
+    if (plain.form == Form::kChoice) throw Unsupported{"one of several generators, started later"};
     if (plain.form != Form::kRegister) return require_iterable(plain), plain;
     const Register iterator = emit(Op::kCallLibrary, {plain}, "builtins.iter").reg;
     if (assumptions_.keeps_iterators) return {.reg = iterator, .is_iterator = true};

@@ -82,6 +82,12 @@ inline py::object class_of(const Operand& operand) {
                                                                          : py::object();
 }
 
+// Whether it is a generator, or may be one.
+inline bool is_generator(const Operand& operand) {
+  return operand.form == Form::kGenerator ||
+         (operand.form == Form::kChoice && std::ranges::any_of(operand.items, is_generator));
+}
+
 struct Arguments {
   std::vector<Operand> positional;
   std::vector<std::string> names;

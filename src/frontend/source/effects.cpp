@@ -152,7 +152,9 @@ class Effects {
 
   bool is_harmless(const Node& code) {
     bool harmless = true;
-    walk(code, [&](const Node& node) { return harmless = harmless && allows(node); });
+    walk(code, [&](const Node& node) {
+      return (&node == &code || !is_only_stored(node)) && (harmless = harmless && allows(node));
+    });
     return harmless;
   }
 
@@ -161,6 +163,18 @@ class Effects {
     const auto [begin, end] = bindings_.equal_range(name);
     const auto nodes = std::ranges::subrange(begin, end) | std::views::values;
     return {nodes.begin(), nodes.end()};
+  }
+
+  // A lambda for one of the job's constructors. No harmless code calls a parameter or an attribute
+  // that holds one.
+  bool is_only_stored(const Node& node) const {
+    if (node.kind != Syntax::kLambda || node.role != "args" ||
+        !node.at("args").list("defaults").empty() || !node.at("args").list("kw_defaults").empty())
+      return false;
+    const Node& callee = node.parent->at("func");
+    const std::vector<const Node*> types = bindings_for(callee);
+    return callee.kind == Syntax::kName && !is_parameter(callee) && types.size() == 1 &&
+           types[0]->kind == Syntax::kClassDef && types[0]->list("bases").empty();
   }
 
   // Those that a name or an attribute may get its value from.

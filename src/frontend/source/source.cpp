@@ -26,6 +26,29 @@ Header header_of(const Node& function) {
   return {decorators.empty() ? function.line : decorators.front()->line, function.word("name")};
 }
 
+// A hooked comprehension runs as a generator expression, which would show in the name.
+void restore_qualified_name(py::handle code, const Node& lambda) {
+  auto name = code.attr("co_qualname").cast<std::string>();
+  if (name.find("<genexpr>") == std::string::npos) return;
+  std::string inner = "<lambda>";
+  for (const Node* scope = &lambda.enclosing_scope();
+       scope->is_comprehension() || scope->kind == Syntax::kLambda;
+       scope = &scope->enclosing_scope()) {
+    if (scope->kind == Syntax::kLambda) inner.insert(0, "<lambda>.<locals>.");
+    if (scope->kind == Syntax::kGeneratorExp) inner.insert(0, "<genexpr>.");
+    if (PY_MINOR_VERSION >= 12) continue;  // The others are inlined.
+    if (scope->kind == Syntax::kListComp) inner.insert(0, "<listcomp>.");
+    if (scope->kind == Syntax::kSetComp) inner.insert(0, "<setcomp>.");
+    if (scope->kind == Syntax::kDictComp) inner.insert(0, "<dictcomp>.");
+  }
+  size_t start = name.find('<');
+  while (name.compare(start, 8, "<locals>") == 0) {
+    start = name.find('<', start + 1);
+  }
+  Py_SETREF(reinterpret_cast<PyCodeObject*>(code.ptr())->co_qualname,
+            py::str(name.substr(0, start) + inner).release().ptr());
+}
+
 void index_code(py::handle code, const std::map<Header, const Node*>& functions,
                 CompiledUnit& unit) {
   const auto outer = unit.homes.find(code.ptr());
@@ -43,6 +66,8 @@ void index_code(py::handle code, const std::map<Header, const Node*>& functions,
       unit.definitions[inner.ptr()] = found->second;
     }
     const auto own = unit.definitions.find(inner.ptr());
+    if (own != unit.definitions.end() && own->second->kind == Syntax::kLambda)
+      restore_qualified_name(inner, *own->second);
     const Node* const home =
         outer_home != nullptr || own == unit.definitions.end() ? outer_home : home_of(*own->second);
     if (home != nullptr) unit.homes[inner.ptr()] = home;
