@@ -51,3 +51,40 @@ The first version copied `list(edges)` for each record, and evaluated `[0] * 10`
 
 **Unread columns.** A record's key is what it is compared and hashed by. Dropping it from the record would have touched both engines and the driver. The stage makes whole records with constants in place of the unread columns,
 so only the rows change. A list of the steps that merely move records is the proof. It applies only where the stage takes each entry as it is completed, since after a stop the driver would need the real records.
+
+**Boxes.** The last stage of `common_point_of_purchase` interned a box's strs one at a time, and waited for memory at each. It now interns them together, and large sets fetch ahead.
+That stage went from 102 to 69 ns a record. The whole job's gain is within the noise.
+
+## The mixes
+
+These are the 52 jobs of `batch7` that were parallel and native at the start, on 20 million records and quiet cores. Each was run once, so only the large differences count. The later build has other changes of the same day too. DuckDB was not run again.
+
+| ns a record | before | after |
+|---|--:|--:|
+| the everyday mix | 26 | 19 |
+| the incident mix | 38 | 34 |
+| the month-end mix | 48 | 35 |
+| `score_drift` | 196 | 11 |
+| `merchant_payables` | 104 | 49 |
+| `spend_spikes` | 42 | 22 |
+| `merchants_above_peers` | 92 | 66 |
+| `common_point_of_purchase` | 426 | 446 |
+
+The 40 jobs of the heavy mixes give the same answers as before. Nearly all took a quarter less time, also those that none of this touches, so I put that down to the machine's load.
+
+**Ten times the records.** From 2 to 20 million, the median of those 52 jobs took 4.5 times the processor time, and 50 took under 9 times. The small table's fixed costs and hurried code flatter that, and nothing larger was tried.
+`merchants_above_peers` took 13 and 10 times in two runs: it has one round at the small size, and three at the large one. `model_auc` took 17 and 23 times, as its `sorted` then runs in the driver.
+
+## What was not built
+
+| idea | what was found |
+|---|---|
+| one entry and one row for several dicts on a key | Three dicts on 50,000 merchants cost 190 to 270 ns, and one costs 43. Nearly all of that is their rows. A shared lookup alone would save about 14%, so the rows must be shared too. **This is the largest gain that is left.** |
+| a tuple key as several word columns, and short texts as words | It needs rows that are ordered by more than one word. A frozen dataclass as a key costs 75 to 100 ns, and would gain in the same way. |
+| flushing a table that outgrows its limit | No job of these gave up a round at 20 million, since the pilot foresees it. |
+| listing the calls of a fold that hardly shrinks | A fold costs 40 ns and a row 150, so it pays only where over three quarters of the calls are distinct. It belongs in `Outlets::program`. |
+| union-find at 50 ns an edge | It takes about 350 ns with int keys, and over 1,000 with tuples, from an estimated count of edges. With tuples, as much again goes to handing the dict back: `to_value`, sealing, saving, loading, unsealing and `to_python` each walk all of it. The rest is interning, marking the heap and the loop itself. No one step is much over a tenth. |
+
+Two smaller things. `RowStream` starts each piece at its least portion, which makes a third more rows for 50,000 keys than are needed. And the text of a float or a Decimal goes through a memo that varied amounts defeat, at 150 to 200 ns.
+
+All of this added about 1,300 lines to the splitter and the compiler, and removed none of their mechanisms.
