@@ -72,13 +72,17 @@ uint64_t Findings::bytes() const {
   return bytes;
 }
 
-HttpResponse Findings::to_response(std::string_view name) && {
+HttpResponse Findings::to_response(std::string_view name, const Json& more) && {
   Rope text(fmt::format("{{\"{}\":[", name));
   for (Finding& finding : found) {
     if (&finding != &found.front()) text.append(",");
     text.append(std::move(finding.json));
   }
-  text.append(fmt::format("],\"silent\":[{}]}}\n", fmt::join(silent, ",")));
+  text.append(fmt::format("],\"silent\":[{}]", fmt::join(silent, ",")));
+  for (const auto& [member, value] : more.items()) {
+    text.append(fmt::format(",\"{}\":{}", member, to_text(value)));
+  }
+  text.append("}\n");
   return json_text_response(std::move(text));
 }
 

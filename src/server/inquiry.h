@@ -54,7 +54,7 @@ struct Findings {
   void merge(Findings other, const Inquiry& inquiry);
   uint64_t bytes() const;
   // {name: [...], "silent": [NODE, ...]}
-  HttpResponse to_response(std::string_view name) &&;
+  HttpResponse to_response(std::string_view name, const Json& more = Json::object()) &&;
 
   CW_FIELDS(found, silent)
 };

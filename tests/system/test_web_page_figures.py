@@ -5,11 +5,12 @@ import re
 
 import pytest
 import test_web_page
-from ledgers import FIXED_RANGES, SHARED_ROUNDS
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through
 from local_cluster import wait_until
 from test_web_page import make_payments, submit
 
 import chunkwise
+from rig.kafka import TOPIC, MockBrokers
 
 page = test_web_page.page
 
@@ -73,6 +74,48 @@ def test_a_job_that_timed_out_counts_for_its_user(cluster, payments, page):
     sign_in(page, cluster)
     shares = {row["user"]: int(row["share of it"].rstrip("%")) for row in page.rows("Users")}
     assert next(iter(shares)) == "heavy" and shares["heavy"] > 90, shares
+
+
+def test_the_only_writer_is_not_the_busiest_nor_all_of_the_cluster(cluster, payments, page):
+    with payments_of("reader", cluster) as reader:
+        submit(reader, "outliers", {"label": ""}).result()
+    token = cluster.connect().users.add("writer")
+    cluster.connect().users.grant("writer", "write", "payments")
+    with chunkwise.connect(cluster.folder, token=token) as db:
+        db.table("payments").write([{"id": -1, "usd": 1}])
+    with payments_of("tiny", cluster) as tiny:
+        tiny.run(chunkwise.Source("def tiny(rows): return 1", "tiny"))
+    sign_in(page, cluster)
+    assert page.rows("Users")[-1]["user"] == "writer"
+    page.click("#sign-out")
+    page.open(cluster.nodes[0]["address"], token)
+    (own,) = wait_until(lambda: page.rows("Users"))
+    assert own["written"] == "1" and "share of it" not in own
+
+
+def test_a_stopped_stream_is_shown(cluster, page):
+    cluster.connect().create_table("t", {"n": "int"}, "n")
+    with contextlib.closing(MockBrokers(1)) as brokers:
+        brokers.send(0, {"n": 0}, b"{oops", {"n": 2})
+        cluster.command("stream", "add", "t", f"--brokers={brokers.address}", f"--topic={TOPIC}")
+        sign_in(page, cluster)
+        page.wait_for_text("[data-key=Writes] p.bad", "stopped in partition 0: the record")
+        cluster.command("stream", "remove", "t")
+
+
+def test_maintenance_is_shown_and_a_job_lacks_a_dead_nodes_pieces(start_cluster, page):
+    cluster = start_cluster(3, replace_after="5min", node_memory_bytes="1G")
+    make_payments(cluster.connect())
+    with connect_through(cluster, 0) as db:
+        job = submit(db.table("payments"), "outliers", {"label": ""})
+        job.result()
+    cluster.command("maintenance", cluster.nodes[2]["address"], "--minutes=5")
+    sign_in(page, cluster)
+    page.wait_for(".cell i.maintenance")
+    cluster.kill(2)
+    page.show(job.id)
+    page.wait_for("h1 .done")
+    page.wait_for_text("main > p.bad", "Incomplete")
 
 
 def test_every_users_running_jobs_are_counted(cluster, payments, page):

@@ -70,7 +70,8 @@ Task<HttpResponse> vitals(ApiCall& call) {
 Task<HttpResponse> usage(ApiCall& call) {
   call.require_joined();
   const Inquiry inquiry{.topic = Topic::kUsage, .user = call.is_admin() ? "" : call.user};
-  co_return (co_await call.context.inquirer.ask_all(inquiry)).to_response("usage");
+  co_return (co_await call.context.inquirer.ask_all(inquiry))
+      .to_response("usage", {{"of_everyone", inquiry.user.empty()}});
 }
 
 }  // namespace chunkwise::routes

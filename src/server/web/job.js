@@ -1,5 +1,6 @@
 // One job: how it ended, its source, its passes, and pictures of where and when.
 
+import { missing } from "./activity.js";
 import { cover, timeline } from "./charts.js";
 import { badge, count, duration, groupBy, hint, html, section, sum, table, tiles } from "./dom.js";
 import { pace, source, timeSpent } from "./source.js";
@@ -87,7 +88,7 @@ function pictures(job, shares, chosenRound) {
 
 export async function jobView(api, id, chosenRound) {
   const path = `/v1/jobs/${encodeURIComponent(id)}`;
-  const [job, { shares }] = await Promise.all([api(path), api(`${path}/shares`)]);
+  const [job, { shares, silent }] = await Promise.all([api(path), api(`${path}/shares`)]);
   shares.sort((a, b) => a.round - b.round);
   const passes = job.receipt?.passes ?? [];
   const running = !job.receipt;
@@ -110,6 +111,7 @@ export async function jobView(api, id, chosenRound) {
     ranToItsEnd && timeSpent(job.receipt),
     passes.length > 0 && passList(passes),
     rounds.size > 0 && roundList(rounds),
+    missing(silent),
     ...pictures(job, shares, chosenRound),
   ];
   return { elements, live: running };

@@ -9,6 +9,7 @@ const LOW_DISK = 0.05;
 
 function stateOf(node) {
   if (!node.up) return "down";
+  if (node.maintenance_until) return "maintenance";
   if (!node.vitals) return "silent";
   if (node.disk_failing) return "failing";
   if (node.draining) return "draining";
@@ -115,8 +116,9 @@ function tableList(tables) {
 export async function overview(api, { cell, user = "" }) {
   const chosenUser = decodeURIComponent(user);
   const listing = `/v1/jobs?limit=${JOBS_SHOWN + 1}`;
-  const [status, vitals, usage, jobs, chosen] = await Promise.all([
+  const [status, vitals, usage, jobs, streams, chosen] = await Promise.all([
     ...["/v1/status", "/v1/vitals", "/v1/usage", listing].map((path) => api(path)),
+    api("/v1/streams").then((answer) => answer.streams, () => null), // It needs the log's leader.
     user ? api(`${listing}&user=${encodeURIComponent(chosenUser)}`) : null,
   ]);
   const vitalsOf = new Map(vitals.nodes.map((node) => [node.id, node]));
@@ -127,7 +129,7 @@ export async function overview(api, { cell, user = "" }) {
     elements: [
       summary(status, nodes),
       health(status, nodes, cell),
-      writes(vitals),
+      writes(vitals, streams),
       users(usage),
       jobList(chosen ?? jobs, chosenUser),
       tableList(status.tables),
