@@ -9,6 +9,7 @@ find_package(OpenSSL REQUIRED)
 find_package(simdjson REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
+find_library(CJOSE_LIBRARY cjose REQUIRED)
 find_library(CURL_LIBRARY curl REQUIRED)
 find_library(RDKAFKA_LIBRARY rdkafka REQUIRED)
 

@@ -269,6 +269,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Some nodes took every table for empty](a-table-that-seemed-empty.md)
 - [300 users on 1,000 machines](one-thousand-machines.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Signing on, and the ends of tokens](signing-on.md)
 - [A team's code on many machines](a-team-on-many-machines.md)
 - [Midway, on a team's batch](midway-on-a-teams-batch.md)
 - [The last check of release 0.4](last-check-of-0-4.md)

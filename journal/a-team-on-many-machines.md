@@ -38,7 +38,7 @@ It cost 117 core-hours, half of them for starting the machines.
 | the node; the tunnel and kernel; the host | 19; 15; 7 | 16; 12; 5 | 13; 11; 5 | |
 | the disk; idle | 0.1; 21 | 0.1; 27 | 0.1; 36 | |
 
-No write of 47,808 failed. 31 of 3,205 jobs did, and all of the ten whose errors I read were timeouts of `batch7`'s.
+Three timed answers, of `latency_bands` and `noisy_subnets`, were compared with CPython's on all the records, and were exact. No write of 47,808 failed. 31 of 3,205 jobs did, and all of the ten whose errors I read were timeouts of `batch7`'s.
 A killed data node, which was also a relay, added 2.7 s to the worst job. In the phase with a paused relay the worst job took 24 s, and in that with a paused leader one timed out. Such waits also occur without faults, so this run cannot say what a fault adds. Writes waited 0.3, 0.4 and 1.0 s at worst.
 
 ## What it says

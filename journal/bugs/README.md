@@ -451,7 +451,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-1020: Rejects went to the table of a user with no rights](hole-1020-rejects-in-an-outsiders-table.md)
 - [hole-1021: Members that a stream ignored were stored after all](hole-1021-ignored-members-were-stored.md)
 - [hole-1022: A stream's password outlived it in the commit log's file](hole-1022-a-password-outlived-its-stream.md)
-- [hole-1023: A token outlives the one that made it (open)](hole-1023-a-token-outlives-the-one-that-made-it.md)
+- [hole-1023: A token outlives the one that made it](hole-1023-a-token-outlives-the-one-that-made-it.md)
 - [hole-1024: A scan of a whole table leaves no audit event](hole-1024-scans-are-not-audited.md)
 - [hole-1140: A reject that was deleted and purged was written again](hole-1140-an-erased-reject-came-back.md)
 - [wrong-1181: A node served while it had files that had missed a purge](wrong-1181-files-that-missed-a-purge.md)

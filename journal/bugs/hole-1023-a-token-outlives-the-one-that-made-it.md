@@ -6,6 +6,6 @@ Found by an independent tester (a model).
 
 **Cause.** Users may add their own tokens, and a revocation by id ends only that one. [hole-30](hole-30-a-revoked-token-made-a-new-one.md) covered only a token that is made while its maker is being revoked.
 
-**Fix.** Open, and none was tried. A revocation could take the tokens that descend from it, but then a user could not replace their own token.
+**Fix.** Each token names the one that it was made with, and a revocation takes all that descend from it, but for the token that asks. See [signing on](../signing-on.md). Tokens of 0.5 name no maker.
 
-**Test.** `test_a_revoked_token_leaves_no_access_through_one_that_it_made` in `tests/system/test_open_issues.py` is an expected failure.
+**Test.** `test_revoking_a_token_ends_those_made_with_it` in `tests/system/test_sign_on.py`.

@@ -221,15 +221,16 @@ class Database:
 def connect(
     where: str | os.PathLike[str] | Sequence[str],
     *,
-    token: str | None = None,
+    token: str | Callable[[], str] | None = None,
     ca_file: str | os.PathLike[str] | None = None,
     timeout: float = DEFAULT_TIMEOUT,
 ) -> Database:
     """Connects to a cluster by its folder, or by the "host:port" of one or more of its nodes.
 
     With addresses, `token` defaults to $CHUNKWISE_TOKEN, and `ca_file` turns on TLS.
+    A function as `token` is called for each request, so that it can renew one that expires.
     """
-    if token is not None and not (token := token.strip()):
+    if isinstance(token, str) and not (token := token.strip()):
         raise Denied("the token is empty")
     if isinstance(where, os.PathLike) or (
         isinstance(where, str) and (":" not in where or os.path.isdir(where))
@@ -247,7 +248,7 @@ def connect(
         raise InvalidInput("connect needs a cluster's folder, or at least one address")
     if not token:
         raise Denied("pass token=, or set CHUNKWISE_TOKEN; it is in the cluster's file 'token'")
-    transport = Transport(lambda: addresses, token.strip(), ca_file)
+    transport = Transport(lambda: addresses, token, ca_file)
     transport.learn_nodes(timeout)
     return Database(transport)
 

@@ -177,7 +177,7 @@ class Transport:
     def __init__(
         self,
         addresses: Callable[[], Sequence[str]],
-        token: str,
+        token: str | Callable[[], str],
         ca_file: str | os.PathLike[str] | None,
     ) -> None:
         """`addresses` is asked again whenever every node has failed."""
@@ -205,6 +205,9 @@ class Transport:
         self.add_nodes(addresses())
         renew_in_children(self)
 
+    def _current_token(self) -> str:
+        return (self._token if isinstance(self._token, str) else self._token()).strip()
+
     def leave_parent(self) -> None:
         """A node cancels a request only once every process has closed its socket."""
         self._lock, self._idle = threading.Lock(), {}
@@ -226,7 +229,7 @@ class Transport:
         options = [f"--address={address}" for address in self._addresses]
         if self._ca_file is not None:
             options.append(f"--ca={os.fspath(self._ca_file)}")
-        return options, {"CHUNKWISE_TOKEN": self._token}
+        return options, {"CHUNKWISE_TOKEN": self._current_token()}
 
     def close(self) -> None:
         with self._lock:
@@ -392,7 +395,7 @@ class Transport:
             self._greet(attempt.address, connection)
         parameters: dict[str, object] = {**request.query, "timeout": f"{time_limit:.3f}"}
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
-        headers = {"Authorization": f"Bearer {self._token}", **request.headers}
+        headers = {"Authorization": f"Bearer {self._current_token()}", **request.headers}
         if seen := self._seen[1]:
             headers["Chunkwise-Seen"] = seen
         if attempt.label:

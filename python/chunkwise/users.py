@@ -16,26 +16,35 @@ class Users:
         self._transport = transport
 
     def list(self) -> list[Record]:
-        """All users for an administrator, and otherwise yourself."""
+        """All users for an administrator, and otherwise yourself. A group is "group:NAME"."""
         return [Record(user) for user in self._transport.get_json("/v1/users")["users"]]
 
-    def add(self, name: str, *, admin: bool = False) -> str:
-        """Returns the new user's token, which the cluster cannot show again."""
-        return str(self._post("/v1/users", name=name, admin=admin)["token"])
+    def add(self, name: str, *, admin: bool = False, days: int | None = None) -> str:
+        """Returns the new user's token, which the cluster cannot show again. It expires after
+        `days`: 90 unless given, and never with 0."""
+        return str(self._post("/v1/users", name=name, admin=admin, days=days)["token"])
 
     def remove(self, name: str) -> None:
         self._transport.change("DELETE", _path(name))
 
-    def add_token(self, name: str, label: str = "") -> str:
-        return str(self._post(_path(name, "/tokens"), label=label)["token"])
+    def add_token(self, name: str, label: str = "", *, days: int | None = None) -> str:
+        return str(self._post(_path(name, "/tokens"), label=label, days=days)["token"])
 
-    def revoke_token(self, name: str, token_id: str) -> None:
-        """`token_id` is as `list` shows it, or "all"."""
-        self._post(_path(name, "/revoke"), id=token_id)
+    def revoke_token(self, name: str, token_id: str, *, keep_made: bool = False) -> None:
+        """`token_id` is as `list` shows it, or "all". Tokens that were made with it end too."""
+        self._post(_path(name, "/revoke"), id=token_id, keep_made=keep_made or None)
+
+    def add_to_group(self, name: str, group: str) -> None:
+        self._post(_path(name, "/groups"), group=group)
+
+    def remove_from_group(self, name: str, group: str) -> None:
+        self._post(_path(name, "/groups"), group=group, member=False)
 
     def grant(self, name: str, right: str, table: str) -> None:
-        """Sets the user's right to "none", "read", "write" or "admin". "*" is every table."""
+        """Sets the right of a user or a "group:NAME" to "none", "read", "write" or "admin".
+        "*" is every table."""
         self._post(_path(name, "/grant"), right=right, table=table)
 
     def _post(self, path: str, **members: object) -> Any:
-        return self._transport.change("POST", path, members)
+        given = {name: value for name, value in members.items() if value is not None}
+        return self._transport.change("POST", path, given)

@@ -252,6 +252,18 @@ void make_credentials(const std::filesystem::path& folder, const std::vector<std
       folder.string());
 }
 
+void rotate_secret(const std::filesystem::path& folder) {
+  const bool has_begun = Credentials::rotate_secret(folder);
+  fmt::print(
+      "{} in {}.\n"
+      "  Give every node the file secret, and send it SIGHUP. Each logs \"secrets in force: {}\".\n"
+      "  {}\n",
+      has_begun ? "Put a new secret beside the old one" : "Ended the old secret and token",
+      folder.string(), Credentials(folder).name_of_secrets(),
+      has_begun ? "When all have, run this command again."
+                : "The file token has the cluster's new token. Users keep theirs.");
+}
+
 void replace_secret(const std::filesystem::path& folder) {
   Credentials::replace_secret(folder);
   fmt::print(

@@ -55,6 +55,7 @@ void wait_until_stoppable(const Target& target, const Address& address, const st
 void finish_upgrade(const Target& target);
 void trust_disks(const Target& target);
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
+void rotate_secret(const std::filesystem::path& folder);
 void replace_secret(const std::filesystem::path& folder);
 
 // machine.cpp
@@ -79,7 +80,10 @@ struct UserOptions {
   std::string name;
   bool admin = false;
   std::string label;
+  std::optional<uint64_t> days;
   std::string token_id;
+  bool keeps_made = false;
+  std::string group;
   std::string right;
   std::string table;
 };
@@ -90,6 +94,7 @@ void add_user(const Target& target, const UserOptions& options);
 void remove_user(const Target& target, const UserOptions& options);
 void add_token(const Target& target, const UserOptions& options);
 void revoke_token(const Target& target, const UserOptions& options);
+void set_group(const Target& target, const UserOptions& options, bool member);
 void grant(const Target& target, const UserOptions& options);
 
 // tables.cpp

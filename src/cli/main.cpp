@@ -353,7 +353,11 @@ class CommandLine {
   void add_user_commands() {
     CLI::App* user =
         app_.add_subcommand("user", "Add, list and remove users")->require_subcommand(1);
-    add_user_command(user, "add", "Add a user, and print their token", add_user)
+    const auto add_days = [this](CLI::App& command) -> CLI::App& {
+      command.add_option("--days", user_.days, "Until the token expires: 90, or 0 for never");
+      return command;
+    };
+    add_days(add_user_command(user, "add", "Add a user, and print their token", add_user))
         .add_flag("--admin", user_.admin, "With every right, as the cluster's own token has");
     add_client_command(
         "list", "List users, with their rights and their tokens' ids",
@@ -363,7 +367,7 @@ class CommandLine {
 
     CLI::App* token =
         app_.add_subcommand("token", "Add, list and revoke tokens")->require_subcommand(1);
-    add_user_command(token, "add", "Print another token for a user", add_token)
+    add_days(add_user_command(token, "add", "Print another token for a user", add_token))
         .add_option("--label", user_.label, "What it is for")
         ->check(may_be_empty());
     CLI::App& list = add_client_command(
@@ -371,11 +375,24 @@ class CommandLine {
         [this] { list_tokens(target_, user_.name, as_json_); }, token);
     list.add_option("user", user_.name, "Only this user's");
     list.add_flag("--json", as_json_, "Print JSON");
-    add_user_command(token, "revoke", "Make a token worthless", revoke_token)
-        .add_option("id", user_.token_id, "As `token list` shows it, or all")
-        ->required();
+    CLI::App& revoke =
+        add_user_command(token, "revoke", "End a token, and those made with it", revoke_token);
+    revoke.add_option("id", user_.token_id, "As `token list` shows it, or all")->required();
+    revoke.add_flag("--keep-made", user_.keeps_made, "Those made with it stay");
 
-    CLI::App& rights = add_user_command(nullptr, "grant", "Set a user's right on a table", grant);
+    CLI::App* group = app_.add_subcommand("group", "Put users in groups, or take them out")
+                          ->require_subcommand(1);
+    for (const bool member : {true, false}) {
+      CLI::App& command = add_client_command(
+          member ? "add" : "remove",
+          member ? "Put a user in a group" : "Take a user out of a group",
+          [=, this] { set_group(target_, user_, member); }, group);
+      command.add_option("group", user_.group)->required();
+      command.add_option("user", user_.name)->required();
+    }
+
+    CLI::App& rights =
+        add_user_command(nullptr, "grant", "Set the right of a user or a group:NAME", grant);
     rights.add_option("right", user_.right, "none, read, write or admin")->required();
     rights.add_option("table", user_.table, "Or '*' for every table")->required();
   }
@@ -413,6 +430,10 @@ class CommandLine {
     init.add_option("--dir", node_.credentials, "Where to put them")->required();
     add_list(init, "--host", hosts_, "The nodes' names or IP addresses")->delimiter(',');
 
+    add_command("rotate-secret", "Take one of two steps to a new secret, while the nodes serve",
+                [this] { rotate_secret(node_.credentials); })
+        .add_option("--dir", node_.credentials, "The folder that has the old one")
+        ->required();
     add_command("replace-secret", "Make a new secret and token for the same cluster",
                 [this] { replace_secret(node_.credentials); })
         .add_option("--dir", node_.credentials, "The folder that has the old ones")

@@ -12,9 +12,17 @@ std::string user_path(const std::string& user, std::string_view action = "") {
 
 // The token alone goes to standard output, for scripts.
 void print_token(const Json& made) {
-  fmt::print(stderr, "This token for {} (id {}) is shown only now:\n", text_of(made["user"]),
-             text_of(made["id"]));
+  fmt::print(
+      stderr, "This token for {} (id {}) {}, and is shown only now:\n", text_of(made["user"]),
+      text_of(made["id"]),
+      made["expires"].is_null() ? "never expires" : "expires at " + text_of(made["expires"]));
   fmt::print("{}\n", text_of(made["token"]));
+}
+
+Json terms_of_token(const UserOptions& options, Json body) {
+  body["label"] = options.label;
+  if (options.days) body["days"] = *options.days;
+  return body;
 }
 
 }  // namespace
@@ -33,10 +41,13 @@ void list_users(const Target& target, bool as_json) {
       const std::string label = text_of(token["label"]);
       tokens.push_back(text_of(token["id"]) + (label.empty() ? "" : " (" + label + ")"));
     }
+    auto groups = user["groups"].get<std::set<std::string>>();
+    groups.merge(user["sign_on_groups"].get<std::set<std::string>>());
+    user["groups"] = fmt::to_string(fmt::join(groups, ", "));
     user["rights"] = fmt::to_string(fmt::join(rights, ", "));
     user["tokens"] = fmt::to_string(fmt::join(tokens, ", "));
   }
-  print_rows(users, {"name", "rights", "tokens"});
+  print_rows(users, {"name", "rights", "tokens", "groups"});
 }
 
 void list_tokens(const Target& target, const std::string& only_user, bool as_json) {
@@ -47,7 +58,8 @@ void list_tokens(const Target& target, const std::string& only_user, bool as_jso
     if (!only_user.empty() && user["name"] != only_user) continue;
     is_known = true;
     for (const Json& token : user["tokens"]) {
-      tokens.push_back({{"user", user["name"]}, {"id", token["id"]}, {"label", token["label"]}});
+      tokens.push_back({{"user", user["name"]}});
+      tokens.back().update(token);
     }
   }
   if (!is_known) {
@@ -55,13 +67,13 @@ void list_tokens(const Target& target, const std::string& only_user, bool as_jso
                 only_user);
   }
   if (as_json) return fmt::print("{}\n", tokens.dump(2));
-  print_rows(tokens, {"user", "id", "label"});
+  print_rows(tokens, {"user", "id", "label", "expires", "made_by"});
 }
 
 void add_user(const Target& target, const UserOptions& options) {
   print_token(target.connect()->change(
       "POST", "/v1/users",
-      {{"name", options.name}, {"admin", options.admin}, {"label", options.label}}));
+      terms_of_token(options, {{"name", options.name}, {"admin", options.admin}})));
 }
 
 void remove_user(const Target& target, const UserOptions& options) {
@@ -71,12 +83,21 @@ void remove_user(const Target& target, const UserOptions& options) {
 
 void add_token(const Target& target, const UserOptions& options) {
   print_token(target.connect()->change("POST", user_path(options.name, "/tokens"),
-                                       {{"label", options.label}}));
+                                       terms_of_token(options, Json::object())));
 }
 
 void revoke_token(const Target& target, const UserOptions& options) {
-  target.connect()->change("POST", user_path(options.name, "/revoke"), {{"id", options.token_id}});
-  fmt::print("revoked\n");
+  const Json reply =
+      target.connect()->change("POST", user_path(options.name, "/revoke"),
+                               {{"id", options.token_id}, {"keep_made", options.keeps_made}});
+  const auto count = reply["revoked"].get<uint64_t>();
+  fmt::print("revoked{}\n", count > 1 ? fmt::format(" {} tokens", count) : "");
+}
+
+void set_group(const Target& target, const UserOptions& options, bool member) {
+  target.connect()->change("POST", user_path(options.name, "/groups"),
+                           {{"group", options.group}, {"member", member}});
+  fmt::print("{} {} {}\n", options.name, member ? "is in" : "has left", options.group);
 }
 
 void grant(const Target& target, const UserOptions& options) {
@@ -84,7 +105,7 @@ void grant(const Target& target, const UserOptions& options) {
                                               {{"table", options.table}, {"right", options.right}});
   const std::string right = reply["right"];
   fmt::print("{}'s right on {} is {}{}\n", options.name, options.table, right,
-             right == options.right ? "" : ", through a right on all tables");
+             right == options.right ? "" : ", through a right on all tables or of a group");
 }
 
 }  // namespace chunkwise

@@ -175,7 +175,8 @@ uint64_t described_bytes(const LayoutChange& change) {
     bytes += 64 * size.columns + size.name_bytes + sizeof(Expiry) * table.expiries.size();
   }
   for (const UserInfo& user : change.users.users) {
-    bytes += 48 * user.rights.size() + 256 * user.tokens.size();
+    bytes += 48 * user.rights.size() + 256 * (user.tokens.size() + user.terms.size()) +
+             128 * (user.groups.size() + user.issued_groups.size());
   }
   for (const SnapshotTag& tag : change.tags) {
     bytes += 256 + (tag.tables ? sizeof(TableId) * tag.tables->size() : 0);

@@ -22,10 +22,30 @@ Right parse_right(std::string_view name) {
   throw Error(ErrorCode::kInvalidInput, "a right is none, read, write or admin, not '{}'", name);
 }
 
-Right UserInfo::right_on(TableId table) const {
-  if (admin) return Right::kAdmin;
-  const auto found = rights.find(table);
-  return std::max(on_all_tables, found == rights.end() ? Right::kNone : found->second);
+TokenTerms UserInfo::terms_of(const std::string& digest) const {
+  const auto found = terms.find(digest);
+  return found == terms.end() ? TokenTerms{} : found->second;
+}
+
+std::vector<const UserInfo*> Users::grantees(const UserInfo& user) const {
+  std::vector<const UserInfo*> found{&user};
+  for (const auto* groups : {&user.groups, &user.issued_groups}) {
+    for (const std::string& name : *groups) {
+      if (const UserInfo* group = named(name)) found.push_back(group);
+    }
+  }
+  return found;
+}
+
+Right Users::right_on(const UserInfo& user, TableId table) const {
+  if (user.admin) return Right::kAdmin;
+  Right right = Right::kNone;
+  for (const UserInfo* each : grantees(user)) {
+    const auto given = each->rights.find(table);
+    right = std::max(right, each->on_all_tables);
+    if (given != each->rights.end()) right = std::max(right, given->second);
+  }
+  return right;
 }
 
 const UserInfo* Users::named(const std::string& name) const {
@@ -42,7 +62,7 @@ bool Users::allows(const std::string& name, TableId table, Right right) const {
   if (is_retired(name)) return false;
   const UserInfo* user = named(name);
   if (user == nullptr || user->admin || right == Right::kNone) return true;
-  return table && user->right_on(table) >= right;
+  return table && right_on(*user, table) >= right;
 }
 
 void Users::require(const std::string& name, TableId table, Right right) const {

@@ -14,6 +14,8 @@ namespace chunkwise {
 
 inline constexpr size_t kMaxUsers = 10'000;
 inline constexpr size_t kMaxTokensPerUser = 32;
+// Of those that administrators give, and again of the issuer's.
+inline constexpr size_t kMaxGroupsPerUser = 256;
 
 // Each includes those before it.
 enum class Right : uint8_t { kNone, kRead, kWrite, kAdmin };
@@ -21,6 +23,22 @@ enum class Right : uint8_t { kNone, kRead, kWrite, kAdmin };
 std::string_view name_of(Right right);
 // Throws kInvalidInput.
 Right parse_right(std::string_view name);
+
+// A group's rights are kept as those of a user with this before its name, who has no token.
+inline constexpr std::string_view kGroupPrefix = "group:";
+
+// Times are Unix seconds, and zero is none.
+struct TokenTerms {
+  int64_t expires = 0;
+  int64_t issued = 0;     // If it is the sign-on issuer's.
+  std::string maker;      // The user who asked for it,
+  std::string made_with;  // and the digest of their token.
+
+  bool has_expired(int64_t now) const { return expires != 0 && expires <= now; }
+
+  bool operator==(const TokenTerms&) const = default;
+  CW_FIELDS(expires, issued, maker, made_with)
+};
 
 struct UserInfo {
   std::string name;
@@ -30,11 +48,20 @@ struct UserInfo {
   // By id, so that a right does not pass to a later table of the same name.
   std::map<TableId, Right> rights;
   Right on_all_tables = Right::kNone;
+  std::map<std::string, TokenTerms> terms;  // By digest. A token of 0.5 has none.
+  std::set<std::string> groups;             // Those that an administrator gave.
+  std::set<std::string> issued_groups;      // Those in the issuer's newest token,
+  int64_t groups_issued = 0;                // and its time.
+  int64_t revoked_through = 0;  // No token that was issued until then can be signed on with.
 
-  Right right_on(TableId table) const;
+  TokenTerms terms_of(const std::string& digest) const;
 
   bool operator==(const UserInfo&) const = default;
-  CW_FIELDS(name, admin, tokens, rights, on_all_tables)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(name, admin, tokens, rights, on_all_tables);
+    if (archive.format() > 4) archive(terms, groups, issued_groups, groups_issued, revoked_through);
+  }
 };
 
 struct UsersChange {
@@ -54,6 +81,10 @@ class Users {
   const std::map<std::string, UserInfo>& all() const { return users_; }
   const UserInfo* named(const std::string& name) const;
   const UserInfo* with_token(const std::string& digest) const;
+  // The user, and those of their groups that have been given rights.
+  std::vector<const UserInfo*> grantees(const UserInfo& user) const;
+  // The highest of those's.
+  Right right_on(const UserInfo& user, TableId table) const;
   // An empty digest stands for the cluster's own token.
   bool is_revoked(const std::string& digest) const {
     return !digest.empty() && with_token(digest) == nullptr;

@@ -9,7 +9,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp audit/*.cpp backup/*.cpp http/*.cpp jo
      streams/*.cpp)
 add_library(cw_server STATIC ${sources})
 target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker absl::time
-                      PRIVATE simdjson::simdjson prometheus-cpp-core ${CURL_LIBRARY} ${RDKAFKA_LIBRARY})
+                      PRIVATE simdjson::simdjson prometheus-cpp-core ${CJOSE_LIBRARY} ${CURL_LIBRARY}
+                              ${RDKAFKA_LIBRARY})
 chunkwise_precompile(cw_server)
 
 # The web page's files are compiled into the program.

@@ -9,7 +9,7 @@
 #include "cluster/expirer.h"
 #include "io/host.h"
 #include "io/real/machine_id.h"
-#include "server/certificate_watch.h"
+#include "server/credentials_watch.h"
 #include "server/founding_record.h"
 #include "server/http/api_server.h"
 #include "server/logging.h"
@@ -207,7 +207,7 @@ void run_node(const NodeOptions& options) {
   spdlog::info("starting at {} in {}, with {} MiB of memory", options.address,
                options.folder.string(), settings.node_memory_bytes >> 20);
   const Scheduler::Scope scope(env);
-  const CertificateWatch certificate(env);
+  const CredentialsWatch watch(env);
   if (options.seeds == std::vector{options.address}) {
     spdlog::warn(
         "this node's only seed is itself, so after a reboot it may wait for an operator. Give it "

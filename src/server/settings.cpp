@@ -63,6 +63,7 @@ ServerSettings ServerSettings::from(const std::vector<std::string>& assignments)
   }
   values.jobs.given = unusual_in(settings);
   check_logging(values.log_format, values.log_level);
+  values.issuer.check();
   fit_to_memory(values);
   values.store.ingest.message_cost /= std::min(usable_cores(), kCoresThatSpareThread);
   return values;
@@ -74,6 +75,7 @@ void ServerSettings::declare(Settings& settings) {
   balance.declare(settings);
   jobs.declare(settings);
   worker.declare(settings);
+  issuer.declare(settings);
   settings.add("node_memory_bytes", node_memory_bytes,
                "The most memory that a node and all its processes may use, apart from the kernel's "
                "file cache. 0: four fifths of the machine's, or of its cgroup's.");

@@ -5,6 +5,7 @@
 #include "ingest/store_node.h"
 #include "io/real/real_env.h"
 #include "jobs/settings.h"
+#include "server/http/issuer.h"
 #include "worker/settings.h"
 
 namespace chunkwise {
@@ -21,6 +22,7 @@ struct ServerSettings {
   uint64_t audit_bytes = uint64_t{512} << 20;
   uint64_t backup_bytes_per_second = uint64_t{256} << 20;
   uint32_t user_requests_per_second = 5000;
+  IssuerSettings issuer;
   std::string log_format = "json";
   std::string log_level = "info";
 

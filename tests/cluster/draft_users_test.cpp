@@ -45,7 +45,7 @@ TEST_F(DraftUsersTest, TheyAppearOnlyWithTheTables) {
   ASSERT_TRUE(run(DropTable{TableId{8}}));
   ASSERT_TRUE(run(PublishDraft{kDraft}));
   ASSERT_EQ(users().all().size(), 2U);
-  EXPECT_EQ(users().named("ann")->right_on(kTable), Right::kWrite);
+  EXPECT_EQ(users().right_on(*users().named("ann"), kTable), Right::kWrite);
   EXPECT_EQ(state.layout().table(kTable)->creator, "ann");
 }
 

@@ -240,7 +240,8 @@ TEST_F(State, AUsersTablesAreLimitedAndEachAddsLittleToTheHistory) {
     ASSERT_FALSE(create(id).refusal);
   }
   EXPECT_EQ(encode(state.changes().back()).size(), encode(state.changes().end()[-100]).size());
-  EXPECT_EQ(state.layout().users().named("ann")->right_on(TableId{199}), Right::kAdmin);
+  const Users& users = state.layout().users();
+  EXPECT_EQ(users.right_on(*users.named("ann"), TableId{199}), Right::kAdmin);
   EXPECT_EQ(create(200).refusal, ErrorCode::kLimitExceeded);
   run(DropTable{TableId{100}});
   EXPECT_FALSE(create(200).refusal);

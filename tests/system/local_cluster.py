@@ -177,6 +177,9 @@ class LocalCluster:
     def pause(self, node):
         self._signal(node, signal.SIGSTOP)
 
+    def hang_up(self, node):
+        self._signal(node, signal.SIGHUP)
+
     def resume(self, node):
         self._signal(node, signal.SIGCONT)
 

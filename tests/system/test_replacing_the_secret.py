@@ -1,5 +1,7 @@
 """The procedure of docs/operations.md for a secret or token that has leaked."""
 
+import itertools
+import re
 import shutil
 import subprocess
 
@@ -44,3 +46,39 @@ def test_the_data_and_rights_stay_and_nothing_old_works(start_cluster, tmp_path)
         finally:
             old.kill()
     assert len(cluster.status()["nodes"]) == 3
+
+
+def test_a_rotation_fails_no_write_and_shuts_out_whoever_has_only_the_old_secret(start_cluster):
+    cluster = start_cluster(4)
+    with cluster.connect() as db:
+        db.create_table("t", {"n": "int"}, "n")
+        table = chunkwise.connect(cluster.folder, token=db.users.add("ann", admin=True)).table("t")
+    old, numbers = cluster.token, itertools.count()
+
+    def log_of(node):
+        return (cluster.folder / f"node{node + 1}.log").read_text()
+
+    def take_step(nodes):
+        said = re.search(r'logs "(.*)"', cluster.command("rotate-secret").stdout)[1]
+        for node in nodes:
+            cluster.hang_up(node)
+            wait_until(lambda: f'{said}"' in log_of(node))
+            table.write([{"n": (last := next(numbers))}])
+            assert table.run(total) == sum(range(last + 1))
+
+    take_step(range(4))
+    assert chunkwise.connect(cluster.folder, token=old).tables()
+    take_step(range(4))
+    assert not any("cluster's secret" in log_of(node) for node in range(4))
+    with pytest.raises(chunkwise.Denied):
+        chunkwise.connect(cluster.folder, token=old).tables()
+    assert cluster.connect().tables()
+
+    take_step(range(3))
+    take_step(range(3))
+    wait_until(lambda: "cluster's secret" in log_of(3) + log_of(0))
+    cluster.hang_up(3)
+    wait_until(lambda: "keeps the secrets that it had" in log_of(3))
+    cluster.kill(3)
+    cluster.up()
+    wait_until(lambda: all(node["up"] for node in cluster.status()["nodes"]))

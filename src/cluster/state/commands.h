@@ -120,7 +120,7 @@ struct PublishDraft {
 
 // Adds to the users who are to appear with a draft's tables; see draft_users.h.
 struct StageUsers {
-  static constexpr std::string_view kName = "StageUsers";
+  static constexpr std::string_view kName = "StageUsers.5";
   DraftId draft;
   std::map<std::string, UserInfo> users;
   std::map<TableId, std::string> creators;  // For whom the tables are to count.
@@ -555,7 +555,7 @@ struct AdvanceRetention {
 
 // Refused unless the users are still at `change.version`.
 struct ChangeUsers {
-  static constexpr std::string_view kName = "ChangeUsers";
+  static constexpr std::string_view kName = "ChangeUsers.5";
   UsersChange change;
 
   CW_FIELDS(change)
@@ -564,7 +564,7 @@ struct ChangeUsers {
 // Refused unless the user is still as `before`, and no user of that name has been removed. Changes
 // to others do not matter, so a crowd of these does not go round and round. None is no user.
 struct EditUser {
-  static constexpr std::string_view kName = "EditUser";
+  static constexpr std::string_view kName = "EditUser.5";
   std::string name;
   std::optional<UserInfo> before;
   std::optional<UserInfo> after;

@@ -23,6 +23,7 @@ std::vector<UserInfo> users_to_import(const Users& known, const UsersByName& wan
     } else if (existing != nullptr && merges && existing->tokens.empty()) {
       UserInfo& merged = users.emplace_back(*existing);
       merged.rights.insert(user.rights.begin(), user.rights.end());
+      merged.groups.insert(user.groups.begin(), user.groups.end());
       merged.on_all_tables = std::max(merged.on_all_tables, user.on_all_tables);
     }
   }

@@ -22,7 +22,7 @@ std::pair<Epoch, LeasedTables> ClusterState::plan_retention(Epoch floor) const {
       if (snapshot >= floor) continue;
       const UserInfo* info = users.named(user);
       const bool reads_all =
-          info != nullptr ? info->right_on({}) >= Right::kRead : !users.is_retired(user);
+          info != nullptr ? users.right_on(*info, {}) >= Right::kRead : !users.is_retired(user);
       Epoch& oldest = reads_all ? of_all : of_some.try_emplace(user, snapshot).first->second;
       oldest = std::min(oldest, snapshot);
     }
@@ -33,10 +33,12 @@ std::pair<Epoch, LeasedTables> ClusterState::plan_retention(Epoch floor) const {
   }
   for (const auto& [user, snapshot] : of_some) {
     if (users.named(user) == nullptr) continue;
-    for (const auto& [table, right] : users.named(user)->rights) {
-      if (right < Right::kRead || layout_.table(table) == nullptr) continue;
-      Epoch& oldest = wanted.try_emplace(table, of_all).first->second;
-      oldest = std::min(oldest, snapshot);
+    for (const UserInfo* grantee : users.grantees(*users.named(user))) {
+      for (const auto& [table, right] : grantee->rights) {
+        if (right < Right::kRead || layout_.table(table) == nullptr) continue;
+        Epoch& oldest = wanted.try_emplace(table, of_all).first->second;
+        oldest = std::min(oldest, snapshot);
+      }
     }
   }
   const Epoch retention = std::max(horizon().retention, of_all);

@@ -34,6 +34,10 @@ class RealEnv final : public Env {
 
   Reactor& reactor() { return reactor_; }
   const Credentials& credentials() const { return credentials_; }
+  // Throws kInvalidInput, and then keeps those that it had.
+  void reload_secrets() {
+    if (credentials_.reload_secrets()) network_.renew_connections();
+  }
   size_t peer_connections() const { return network_.connections(); }
 
   Time now() const override { return std::chrono::steady_clock::now(); }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/codec.h"
 #include "base/probe.h"
 #include "base/protocol.h"
@@ -20,6 +22,7 @@ constexpr Duration kReceiptInterval = 50ms;
 constexpr Duration kBetweenFlowChecks = 150ms;
 // A link that large messages fill loses packets, and would do so on any connection.
 constexpr Duration kFullAfterTransfer = 3s;
+constexpr size_t kMostProofs = 2;
 constexpr size_t kNonceBytes = 16;
 
 // Every release must be able to read this, so it never changes.
@@ -50,6 +53,11 @@ Task<Bytes> read_short(Stream& stream) {
   co_return message;
 }
 
+Task<> refuse_unproved() {
+  throw Error(ErrorCode::kDenied, "it does not know the cluster's secret");
+  co_return;
+}
+
 }  // namespace
 
 TcpNetwork::TcpNetwork(Reactor& reactor, Address address, const Credentials& credentials,
@@ -62,6 +70,15 @@ TcpNetwork::TcpNetwork(Reactor& reactor, Address address, const Credentials& cre
 
 void TcpNetwork::adopt(Stream stream) {
   add_connection("")->stream.emplace(std::move(stream));
+}
+
+void TcpNetwork::renew_connections() {
+  for (auto connection = connections_.begin(); connection != connections_.end(); ++connection) {
+    if (!connection->is_open) continue;
+    retire(*connection);
+    if (connection->is_proved()) continue;
+    connection->tasks.spawn(close_on_failure(connection, refuse_unproved()));
+  }
 }
 
 bool TcpNetwork::send(const Address& to, Bytes message) {
@@ -123,7 +140,7 @@ Task<> TcpNetwork::open(Connection& connection) {
         co_await Stream::connect(reactor_, connection.peer, credentials_.tls()));
   }
   connection.stream->give_up_when_unacknowledged();
-  connection.sender = co_await shake_hands(*connection.stream, dialled);
+  connection.sender = co_await shake_hands(connection, dialled);
   connection.is_open = true;
   if (dialled && !std::exchange(connection.is_spare, false)) co_return;
   // The newest connection is the one to use: an older one may lead to a machine that lost power.
@@ -131,7 +148,8 @@ Task<> TcpNetwork::open(Connection& connection) {
   routes_[connection.peer] = &connection;
 }
 
-Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
+Task<Address> TcpNetwork::shake_hands(Connection& connection, bool dialled) {
+  Stream& stream = *connection.stream;
   if (credentials_.tls() && !stream.peer_is_certified()) {
     throw Error(ErrorCode::kDenied, "it showed no certificate");
   }
@@ -151,13 +169,15 @@ Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
   if (greeting.cluster != cluster_) throw Error(ErrorCode::kDenied, "it is in another cluster");
 
   const Bytes both = dialled ? ours + theirs : theirs + ours;
-  const auto proof = [&](bool of_dialler) {
-    return credentials_.sign(of_dialler ? "dialler" : "listener", both);
+  const auto purpose = [](bool of_dialler) { return of_dialler ? "dialler" : "listener"; };
+  co_await write_short(stream, encode(credentials_.proofs(purpose(dialled), both)));
+  const auto proofs = decode<std::vector<std::string>>(co_await read_short(stream));
+  connection.is_proved = [=, this] {
+    return std::ranges::any_of(proofs | std::views::take(kMostProofs), [&](const auto& proof) {
+      return credentials_.is_proof(proof, purpose(!dialled), both);
+    });
   };
-  co_await write_short(stream, proof(dialled));
-  if (!secrets_match(co_await read_short(stream), proof(!dialled))) {
-    throw Error(ErrorCode::kDenied, "it does not know the cluster's secret");
-  }
+  if (!connection.is_proved()) co_await refuse_unproved();
   co_return std::move(greeting.address);
 }
 

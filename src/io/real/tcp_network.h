@@ -28,6 +28,8 @@ class TcpNetwork final : public Network {
   // Takes a connection that another node has opened.
   void adopt(Stream stream);
   size_t connections() const { return connections_.size(); }
+  // After a change of secrets. Those whose peers proved none that is still in force end at once.
+  void renew_connections();
 
   const Address& address() const override { return address_; }
   bool send(const Address& to, Bytes message) override;
@@ -40,6 +42,7 @@ class TcpNetwork final : public Network {
     Address peer;  // Of an adopted one, empty until the peer has proved itself.
     FrameWriter outgoing;
     Address sender;  // What the peer calls itself. It may have been dialled by another name.
+    std::function<bool()> is_proved;  // By the secrets that are in force now.
     std::optional<Stream> stream;
     Signal has_output;
     Signal has_written;
@@ -61,7 +64,7 @@ class TcpNetwork final : public Network {
   Handle add_connection(const Address& peer);
   Task<> close_on_failure(Handle connection, Task<> work);
   Task<> open(Connection& connection);
-  Task<Address> shake_hands(Stream& stream, bool dialled);
+  Task<Address> shake_hands(Connection& connection, bool dialled);
   Task<> receive_forever(Handle connection);
   Task<> send_forever(Connection& connection);
   Task<> replace_when_stuck(Connection& connection);

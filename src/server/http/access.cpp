@@ -21,21 +21,55 @@ std::string_view token_in(std::string_view authorization) {
 
 }  // namespace
 
-Access::Access(RealEnv& env, StoreNode& store, uint32_t requests_per_second)
+Access::Access(RealEnv& env, StoreNode& store, const ServerSettings& settings)
     : env_(env),
       store_(store),
-      root_token_(env.credentials().token()),
-      requests_per_second_(requests_per_second) {}
+      issuer_(env, settings.issuer),
+      requests_per_second_(settings.user_requests_per_second) {}
+
+Task<std::optional<std::string>> Access::sign_on(std::string_view authorization, Time deadline) {
+  const std::string_view token = token_in(authorization);
+  if (!issuer_.may_have_made(token)) co_return std::nullopt;
+  const std::string digest = digest_of(token);
+  if (users().with_token(digest) != nullptr) co_return std::nullopt;
+  co_await renew(deadline);
+  if (users().with_token(digest) != nullptr) co_return std::nullopt;
+  const SignOn claims = co_await issuer_.verify(std::string(token));
+  count_request(claims.user);
+  while (users().with_token(digest) == nullptr) {
+    if (users().is_retired(claims.user)) {
+      throw Error(ErrorCode::kDenied, "the user {} has been removed", claims.user);
+    }
+    EditUser edit{.name = claims.user};
+    if (const UserInfo* known = users().named(claims.user)) edit.before = *known;
+    edit.after = signed_on(edit.before.value_or(UserInfo{claims.user}), digest, claims);
+    Result<CommandResult> made = co_await attempt(store_.client().submit(edit, deadline));
+    // The request itself has changed nothing yet, so its own outcome is not in doubt.
+    if (!made && made.error().code() != ErrorCode::kStale &&
+        made.error().code() != ErrorCode::kOutcomeUnknown) {
+      made.take();
+    }
+    co_await renew(deadline);
+  }
+  co_return claims.user;
+}
 
 Task<std::string> Access::authenticate(std::string_view authorization, Time deadline) {
   std::string user = co_await identify(authorization, deadline);
-  if (user != kRootUser) count_request(user);
+  if (user == kRootUser) co_return user;
+  const TokenTerms terms = users().named(user)->terms_of(digest_in(authorization));
+  if (terms.has_expired(unix_seconds())) {
+    throw Error(ErrorCode::kDenied, "the token expired at {}; {}",
+                format_unix_seconds(terms.expires),
+                terms.issued != 0 ? "sign on again" : "ask an administrator for a new one");
+  }
+  count_request(user);
   co_return user;
 }
 
 Task<std::string> Access::identify(std::string_view authorization, Time deadline) {
   const std::string_view token = token_in(authorization);
-  if (secrets_match(token, root_token_)) co_return std::string(kRootUser);
+  if (is_root(token)) co_return std::string(kRootUser);
 
   const std::string digest = digest_of(token);
   if (!is_leased() || users().with_token(digest) == nullptr) co_await renew(deadline);
@@ -51,8 +85,10 @@ Task<std::string> Access::identify(std::string_view authorization, Time deadline
 Task<bool> Access::is_in_doubt(std::string_view authorization) {
   const Result<std::string> user =
       co_await attempt(identify(authorization, env_.now() + kAccessLease));
-  co_return !user.ok() && user.error().code() == ErrorCode::kUnavailable &&
-      users().with_token(digest_of(token_in(authorization))) != nullptr;
+  if (user.ok() || user.error().code() != ErrorCode::kUnavailable) co_return false;
+  const std::string digest = digest_in(authorization);
+  const UserInfo* known = users().with_token(digest);
+  co_return known != nullptr && !known->terms_of(digest).has_expired(unix_seconds());
 }
 
 Task<> Access::keep_current(std::string user, Time deadline) {
@@ -67,7 +103,7 @@ bool Access::is_admin(const std::string& user) const {
 Right Access::right_on(const std::string& user, TableId table) const {
   if (user == kRootUser) return Right::kAdmin;
   const UserInfo* info = users().named(user);
-  return info == nullptr ? Right::kNone : info->right_on(table);
+  return info == nullptr ? Right::kNone : users().right_on(*info, table);
 }
 
 Task<> Access::require_admin(std::string user, Time deadline) {
@@ -92,7 +128,11 @@ std::string Access::digest_of(std::string_view token) const {
 
 std::string Access::digest_in(std::string_view authorization) const {
   const std::string_view token = token_in(authorization);
-  return secrets_match(token, root_token_) ? "" : digest_of(token);
+  return is_root(token) ? "" : digest_of(token);
+}
+
+bool Access::is_root(std::string_view token) const {
+  return env_.credentials().is_proof(token, "token", "");
 }
 
 Task<> Access::renew(Time deadline) {

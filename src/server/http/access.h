@@ -6,23 +6,23 @@
 
 #include "ingest/store_node.h"
 #include "io/real/real_env.h"
+#include "server/settings.h"
 
 namespace chunkwise {
 
 inline constexpr Duration kAccessLease = 1s;
-// The holder of the cluster's own token. It is not in the log, so it works without a leader.
-inline constexpr std::string_view kRootUser = "admin";
-// A token's id is the start of its digest.
-inline constexpr size_t kTokenIdDigits = 12;
 
 class Access {
  public:
-  Access(RealEnv& env, StoreNode& store, uint32_t requests_per_second);
+  Access(RealEnv& env, StoreNode& store, const ServerSettings& settings);
 
+  // Puts a token of the sign-on issuer in the log, if it is not there. It is then one of its user's
+  // like any other. Returns that user's name if it did, and throws as the next does.
+  Task<std::optional<std::string>> sign_on(std::string_view authorization, Time deadline);
   // The user's name. Throws kDenied, kLimitExceeded for a user who asks too often, or kUnavailable
   // if the lease cannot be renewed by the deadline.
   Task<std::string> authenticate(std::string_view authorization, Time deadline);
-  // The same, for a request that has been counted.
+  // The same, for a request that has been admitted. Its token may have expired since.
   Task<std::string> identify(std::string_view authorization, Time deadline);
   // Whether the token was a user's when this node last knew, and the lease cannot be renewed now.
   Task<bool> is_in_doubt(std::string_view authorization);
@@ -51,13 +51,14 @@ class Access {
 
   const Users& users() const { return store_.view().layout().users(); }
   bool is_leased() const { return current_at_ && env_.now() - *current_at_ < kAccessLease; }
+  bool is_root(std::string_view token) const;
   Task<> renew(Time deadline);
   void renew_ahead();
   void count_request(const std::string& user);
 
   RealEnv& env_;
   StoreNode& store_;
-  std::string root_token_;
+  Issuer issuer_;
   double requests_per_second_;
   std::optional<Time> current_at_;
   std::map<std::string, Allowance> allowances_;

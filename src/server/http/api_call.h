@@ -25,7 +25,7 @@ struct ApiContext {
   JobService& jobs;
   const ServerSettings& settings;
   std::filesystem::path folder;
-  Access access{env, store, settings.user_requests_per_second};
+  Access access{env, store, settings};
   ClientPool clients{env, settings.io.max_client_connections, settings.request_memory_bytes};
   Metrics metrics{env, jobs.usage()};
   AuditLog audit{env, store.view(), folder, settings.audit_bytes};

@@ -240,8 +240,11 @@ Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
     co_return;
   }
   if (route.need != Need::kNothing || connection.body_size() > 0) {
-    call.user = co_await context_.access.authenticate(call.request.header("authorization"),
-                                                      call.deadline());
+    const std::string_view authorization = call.request.header("authorization");
+    if (const auto user = co_await context_.access.sign_on(authorization, call.deadline())) {
+      context_.tallies.count({*user, "", "sign on", call.address, token_id_of(call)}, 0);
+    }
+    call.user = co_await context_.access.authenticate(authorization, call.deadline());
     call.client.identify(call.user);
   }
   if (route.need == Need::kAdmin)

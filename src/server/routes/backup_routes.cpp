@@ -51,9 +51,12 @@ Bytes as_one_page(const Schema& schema, std::vector<RecordBatch> pages) {
 using TableIds = std::map<std::string, TableId>;
 
 UserInfo parse_user(const TableIds& tables, const Json& json) {
-  const JsonObject fields(json, {"name", "admin", "rights", "tokens"});
+  const JsonObject fields(json, {"name", "admin", "rights", "tokens", "groups"});
   UserInfo user{.name = fields.text("name"), .admin = fields.flag("admin", false)};
-  validate_user_name(user.name);
+  validate_grantee(user.name);
+  for (const std::string& group : fields.texts("groups").value_or(std::vector<std::string>())) {
+    user.groups.insert(group_named(group));
+  }
   for (const auto& [name, value] : fields.require("rights", Json::value_t::object).items()) {
     const Right right = parse_right(value.is_string() ? value.get<std::string>() : "");
     if (name == "*") user.on_all_tables = right;
@@ -155,6 +158,7 @@ Task<HttpResponse> begin_backup(ApiCall& call) {
     if (user == nullptr) return Json();
     Json json = describe_user(view.layout(), *user);
     json.erase("tokens");
+    json.erase("sign_on_groups");
     return json;
   });
   co_return backup.finish();

@@ -35,6 +35,7 @@ constexpr ApiRoute kRoutes[] = {
     {"DELETE", "/v1/users/*", routes::remove_user, kAdmin, kAudited},
     {"POST", "/v1/users/*/tokens", routes::add_token, kUser, kAudited},
     {"POST", "/v1/users/*/revoke", routes::revoke_token, kUser, kAudited},
+    {"POST", "/v1/users/*/groups", routes::set_group, kAdmin, kAudited},
     {"POST", "/v1/users/*/grant", routes::grant, kUser, kAudited},
     {"GET", "/v1/audit", routes::read_audit, kUser, kQuiet, "user table limit source"},
 

@@ -101,12 +101,12 @@ Task<HttpResponse> read_audit(ApiCall& call);
 
 // user_routes.cpp
 Json describe_user(const Layout& layout, const UserInfo& user);
-void validate_user_name(const std::string& name);
 Task<HttpResponse> list_users(ApiCall& call);
 Task<HttpResponse> add_user(ApiCall& call);
 Task<HttpResponse> remove_user(ApiCall& call);
 Task<HttpResponse> add_token(ApiCall& call);
 Task<HttpResponse> revoke_token(ApiCall& call);
+Task<HttpResponse> set_group(ApiCall& call);
 Task<HttpResponse> grant(ApiCall& call);
 
 // monitor_routes.cpp

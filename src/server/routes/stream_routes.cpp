@@ -138,7 +138,7 @@ void require_no_outsider(const Users& users, const TableInfo& rejects, const Api
     const Right right = given == user.rights.end() ? Right::kNone : given->second;
     const bool controls = right == Right::kAdmin || name == rejects.creator;
     const Right needed = controls ? Right::kAdmin : std::min(right, Right::kRead);
-    if (user.right_on(table) >= needed) continue;
+    if (users.right_on(user, table) >= needed) continue;
     throw Error(ErrorCode::kInvalidInput,
                 "the user {} {} '{}', and lacks the right {} on '{}', whose messages would go "
                 "there; name a new table for the rejects",

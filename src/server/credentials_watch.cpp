@@ -1,4 +1,4 @@
-#include "server/certificate_watch.h"
+#include "server/credentials_watch.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,8 +12,11 @@ constexpr std::string_view kRemedy =
 
 }  // namespace
 
-CertificateWatch::CertificateWatch(RealEnv& env) : tls_(env.credentials().tls()) {
-  tasks_.spawn(env.reactor().on_each_hangup([this] { reload(); }));
+CredentialsWatch::CredentialsWatch(RealEnv& env) : env_(env), tls_(env.credentials().tls()) {
+  tasks_.spawn(env.reactor().on_each_hangup([this] {
+    reload_secrets();
+    reload_certificate();
+  }));
   if (!tls_) return;
   tasks_.spawn([this, &env]() -> Task<> {
     for (; true; co_await env.sleep(kBetweenWarnings)) {
@@ -22,8 +25,15 @@ CertificateWatch::CertificateWatch(RealEnv& env) : tls_(env.credentials().tls())
   });
 }
 
-void CertificateWatch::reload() {
-  if (!tls_) return spdlog::info("SIGHUP has no effect, as this node has no certificate");
+void CredentialsWatch::reload_secrets() {
+  if (const Result<> loaded = capture([&] { env_.reload_secrets(); }); !loaded) {
+    return spdlog::error("the node keeps the secrets that it had: {}", loaded.error().what());
+  }
+  spdlog::info("secrets in force: {}", env_.credentials().name_of_secrets());
+}
+
+void CredentialsWatch::reload_certificate() {
+  if (!tls_) return;
   if (const Result<> loaded = capture([&] { tls_->reload(); }); !loaded) {
     return spdlog::error("the node keeps the certificate that it had: {}", loaded.error().what());
   }
@@ -31,7 +41,7 @@ void CertificateWatch::reload() {
   warn_of_end();
 }
 
-void CertificateWatch::warn_of_end() const {
+void CredentialsWatch::warn_of_end() const {
   const std::chrono::seconds left = tls_->time_left();
   if (left <= 0s) {
     spdlog::error("this node's certificate has expired, so nobody can connect. {}", kRemedy);
