@@ -573,6 +573,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1480: Clients return to a slow node every five seconds](hang-1480-clients-return-to-a-slow-node.md)
 - [hang-1482: Nothing is balanced while a zone is silent](hang-1482-no-balance-while-a-zone-is-silent.md)
 - [hang-1033: A leader on a slow link kept its post](hang-1033-a-leader-on-a-slow-link.md)
+- [hang-1620: A slow cell holds writes up for over 2 s (open)](hang-1620-a-slow-cell-swamped-itself.md)
+- [hang-1621: A new leader doubted every node that had many replicas](hang-1621-a-new-leader-doubted-every-node.md)
+- [hang-1622: A new copy fetched from the holder of every chunk](hang-1622-a-new-copy-fetched-every-chunk.md)
 - [hang-1034: Cutting some of the leader's connections stalled writes for 6 s](hang-1034-stuck-connections.md)
 - [hang-1240: One slow follower or two slow relays held up all writes](hang-1240-a-follower-on-a-slow-link.md)
 - [hang-1502: Two members of an enum as constant keys crashed the driver](hang-1502-members-of-an-enum-as-keys.md)

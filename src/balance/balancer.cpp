@@ -31,7 +31,7 @@ class Reign {
         time_of_day_(std::move(time)),
         observer_(store.view(), settings),
         executor_(env, store, observer_, settings) {
-    observer_.note_change(store.leader_layout().as_change());
+    observer_.note_first_layout(store.leader_layout().freeze());
     store.on_leader_layout_change(
         [this](const LayoutChange& change) { observer_.note_change(change); });
   }

@@ -17,6 +17,7 @@ class Observer {
   Health health(const NodeInfo& node, const Census& census, Time now) const;
   bool is_shunned(const NodeInfo& node, Time now) const;
 
+  void note_first_layout(FrozenLayout layout) { news_.first_layout = std::move(layout); }
   void note_change(LayoutChange change) { news_.changes.push_back(std::move(change)); }
   void note_failure(RangeId range, Time now) { news_.failed.emplace_back(range, now); }
   void note_uncuttable(RangeId range, Time now) { news_.uncuttable.emplace_back(range, now); }

@@ -94,21 +94,29 @@ class Electorate {
     return std::max<size_t>(wanted, voters_.size() >= 3 ? 3 : 1);
   }
 
-  // How many voters have the same `field` as `node`.
+  std::vector<const NodeInfo*> seated() const {
+    std::vector<const NodeInfo*> nodes;
+    for (const Address& address : voters_) {
+      if (const NodeInfo* node = layout_.node_at(address)) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
+  // How many of `voters` have the same `field` as `node`.
   template <class Field>
-  int sharing(Field field, const NodeInfo& node) const {
-    return static_cast<int>(std::ranges::count_if(voters_, [&](const Address& address) {
-      const NodeInfo* voter = layout_.node_at(address);
-      return voter != nullptr && voter->*field == node.*field;
-    }));
+  static int sharing(std::span<const NodeInfo* const> voters, Field field, const NodeInfo& node) {
+    return static_cast<int>(std::ranges::count(voters, node.*field, field));
+  }
+
+  static Crowd crowd_of(std::span<const NodeInfo* const> voters, const NodeInfo& node) {
+    const int on_machine = sharing(voters, &NodeInfo::machine, node);
+    const int in_domain = sharing(voters, &NodeInfo::domain, node);
+    return {std::max(on_machine, in_domain), std::min(on_machine, in_domain)};
   }
 
   Crowd crowd_at(const Address& address) const {
     const NodeInfo* node = layout_.node_at(address);
-    if (node == nullptr) return {};
-    const int on_machine = sharing(&NodeInfo::machine, *node);
-    const int in_domain = sharing(&NodeInfo::domain, *node);
-    return {std::max(on_machine, in_domain), std::min(on_machine, in_domain)};
+    return node == nullptr ? Crowd() : crowd_of(seated(), *node);
   }
 
   int unfitness(const Address& address) const {
@@ -132,14 +140,15 @@ class Electorate {
   const NodeInfo* best_spare() const {
     const NodeInfo* best = nullptr;
     std::pair<Crowd, int> best_cost;
+    const std::vector<const NodeInfo*> voters = seated();
     for (const auto& [id, node] : layout_.nodes()) {
+      const std::pair cost(crowd_of(voters, node), sharing(voters, &NodeInfo::cell, node));
+      if (best != nullptr && cost >= best_cost) continue;
       const NodeCondition& condition = survey_.nodes.at(id);
       if (condition.health != Health::kUp || condition.disk_failing || !node.is_staying() ||
-          std::ranges::count(voters_, node.address) > 0) {
+          std::ranges::count(voters, &node) > 0) {
         continue;
       }
-      const std::pair cost(crowd_at(node.address), sharing(&NodeInfo::cell, node));
-      if (best != nullptr && cost >= best_cost) continue;
       best = &node;
       best_cost = cost;
     }

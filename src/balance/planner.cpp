@@ -16,6 +16,7 @@ constexpr double kPeakMemorySeconds = 1200;
 }  // namespace
 
 std::vector<Action> Planner::plan(News news) {
+  if (news.first_layout) layout_.apply(std::move(*news.first_layout).as_change());
   for (const LayoutChange& change : news.changes) {
     layout_.apply(change);
   }

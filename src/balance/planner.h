@@ -10,6 +10,7 @@ namespace chunkwise::balance {
 
 // What has happened since the last plan, and how things stand.
 struct News {
+  std::optional<FrozenLayout> first_layout;
   std::vector<LayoutChange> changes;
   std::vector<std::pair<RangeId, Time>> failed;
   std::vector<std::pair<RangeId, Time>> uncuttable;

@@ -7,8 +7,11 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kBetweenSettlements = 10ms;
+constexpr Duration kPausePerNode = 10us;  // A settlement looks at each.
 // On top of the time that word of a delivery takes to get here.
 constexpr Duration kToleratedLag = 250ms;
+// The feed, a pull, the next one and the report.
+constexpr int kTripsOfDelivery = 4;
 constexpr Duration kStoppedAfter = 2s;
 constexpr Duration kStoppedAfterEachByte{20};
 // What may come at once after a lull: about a second of what small machines deliver.
@@ -19,6 +22,9 @@ constexpr uint64_t kLargeBacklog = 1 << 20;
 constexpr Duration kPacedFor = 10s;
 // So that looking for backlogs takes a small part of the leader's time.
 constexpr Duration kPausePerRange = 2us;
+
+// Those that are furthest behind. If many more are, it is not for one range.
+constexpr size_t kMostNodesSearched = 64;
 
 // The log does not say how a chunk's bytes are shared between its tables.
 uint64_t bytes_of(TableId table, const ChunkInfo& chunk) {
@@ -33,8 +39,16 @@ void CreditBank::note_progress(NodeId node, Epoch epoch, Time now) {
   if (epoch > known.epoch || epoch >= counted_) known = {std::max(known.epoch, epoch), now};
 }
 
+void CreditBank::note_trip(Duration trip, Time now) {
+  if (trip < longest_trip_ && now - trip_noted_ < kStoppedAfter) return;
+  longest_trip_ = trip;
+  trip_noted_ = now;
+}
+
 void CreditBank::settle(const std::set<NodeId>& suspects, Time now) {
-  if (settled_ && now - *settled_ < kBetweenSettlements) return;
+  if (settled_ &&
+      now - *settled_ < std::max(kBetweenSettlements, kPausePerNode * std::ssize(nodes_)))
+    return;
   settled_ = now;
   const CreditWindow::Limits current = limits();
   count_new_chunks(now);
@@ -50,6 +64,7 @@ void CreditBank::settle(const std::set<NodeId>& suspects, Time now) {
   }
   for (auto& [id, table] : paced_) {
     CreditWindow::Limits own = current;
+    own.least = 0;
     if (table.was_refused) own.opening = kLargeBacklog;
     table.window.settle(table.delivered, own, now);
   }
@@ -74,8 +89,12 @@ Scarcity CreditBank::scarcity(Time now) const {
 
 CreditWindow::Limits CreditBank::limits() const {
   const Layout& layout = state_.layout();
-  return {.span = kToleratedLag + progress_interval(layout, settings_),
-          .opening = std::max(kOpeningBytes, kOpeningBytesEachNode * layout.nodes().size()),
+  const uint64_t opening = std::max(kOpeningBytes, kOpeningBytesEachNode * layout.nodes().size());
+  return {.span = kToleratedLag + progress_interval(layout, settings_) +
+                  kTripsOfDelivery * longest_trip_,
+          .opening = opening,
+          // Such a cell is late for its messages, and fewer bytes would not help it.
+          .least = longest_trip_ > PeerHealth::kTick ? opening / 8 : 0,
           .most = settings_.most_undelivered_bytes,
           .askers = layout.cells().size()};
 }
@@ -165,16 +184,21 @@ void CreditBank::pace_tables(Epoch due, const std::set<NodeId>& suspects, Time n
 std::map<TableId, CreditBank::Backlog> CreditBank::find_backlogs(Epoch due,
                                                                  const std::set<NodeId>& suspects,
                                                                  Time now) {
-  std::map<TableId, Backlog> backlogs;
+  std::vector<std::pair<Epoch, NodeId>> behind;
   for (const auto& [node, progress] : nodes_) {
-    if (progress.epoch >= due || suspects.contains(node) || has_stopped(progress, now)) continue;
+    if (progress.epoch < due && !suspects.contains(node) && !has_stopped(progress, now))
+      behind.emplace_back(progress.epoch, node);
+  }
+  std::ranges::sort(behind);
+  std::map<TableId, Backlog> backlogs;
+  for (const auto& [epoch, node] : behind | std::views::take(kMostNodesSearched)) {
     std::map<TableId, Ranges> late;
     for (const Range* range : state_.layout().ranges_on(node)) {
       next_pacing_ += kPausePerRange;
       if (middle_of(range->nodes(), suspects) == node) late[range->table].push_back(range);
     }
     for (const auto& [table, ranges] : late) {
-      measure(backlogs[table], ranges, chunks_in(progress.epoch, due));
+      measure(backlogs[table], ranges, chunks_in(epoch, due));
     }
   }
   return backlogs;

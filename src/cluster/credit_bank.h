@@ -44,6 +44,8 @@ class CreditBank {
       : state_(state), settings_(settings), counted_(state.horizon().epoch) {}
 
   void note_progress(NodeId node, Epoch epoch, Time now);
+  // What even a ping takes in some cell. Lag that is only that is no backlog.
+  void note_trip(Duration trip, Time now);
   void excuse_until(Time time) { window_.excuse_until(time); }
   // Takes in new chunks and progress. It is cheap when it was called a moment ago.
   void settle(const std::set<NodeId>& suspects, Time now);
@@ -92,6 +94,8 @@ class CreditBank {
   std::map<TableId, PacedTable> paced_;
   std::optional<Time> settled_;
   Time next_pacing_;
+  Duration longest_trip_{};
+  Time trip_noted_;
 };
 
 }  // namespace chunkwise

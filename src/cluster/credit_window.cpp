@@ -52,7 +52,8 @@ void CreditWindow::settle(Epoch delivered, const Limits& limits, Time now) {
   const double in_span =
       std::max(delivery_rate(span, now), delivery_rate(kRateMemory, now)) * to_seconds(span);
   if (last_late_ && now - *last_late_ < kWaryFor) {
-    window_ = std::max(kLeastWindow, static_cast<uint64_t>(in_span * (is_late ? 0.8 : 1.5)));
+    window_ = std::max(
+        {kLeastWindow, limits.least, static_cast<uint64_t>(in_span * (is_late ? 0.8 : 1.5))});
   } else {
     window_ = std::max(limits.opening, static_cast<uint64_t>(2 * in_span));
   }

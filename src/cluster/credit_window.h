@@ -17,6 +17,7 @@ class CreditWindow {
   struct Limits {
     Duration span{};       // The lag that is tolerated.
     uint64_t opening = 0;  // What may come at once after a lull.
+    uint64_t least = 0;
     uint64_t most = 0;
     size_t askers = 1;
   };

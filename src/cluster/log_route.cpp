@@ -104,7 +104,12 @@ Task<> LogRoute::connect(Address member) {
 
 Task<raft::PassedAnswer> LogRoute::send(raft::Call call, Duration hold) {
   Step step = next();
-  if (step.hop == Hop::kRelay && std::holds_alternative<raft::Propose>(call.request)) {
+  // A write may have to read first, and slow relays must not hold it up either.
+  if (step.hop == Hop::kRelay &&
+      (std::holds_alternative<raft::Propose>(call.request) || health_.is_all_slow())) {
+    // The first choice has just begun to offer the chunk to all the others.
+    if (step.peers.size() > 1 && health_.state(step.peers[1]) == PeerState::kGood)
+      std::swap(step.peers[0], step.peers[1]);
     if (std::optional<Address> member = short_cut()) {
       CW_PROBE("cluster.relay_skipped");
       step.peers.insert(step.peers.begin(), std::move(*member));

@@ -70,8 +70,15 @@ TouchedRanges TouchedRanges::renewed(const Layout& layout,
 }
 
 bool TouchedRanges::may_include(const std::set<RangeId>& ranges) const {
-  return steps_.empty() || ranges.upper_bound(newest_) != ranges.end() ||
-         std::ranges::any_of(ids(), [&](RangeId id) { return ranges.contains(id); });
+  if (steps_.empty() || ranges.upper_bound(newest_) != ranges.end()) return true;
+  auto wanted = ranges.begin();
+  RangeId listed;
+  for (auto step = steps_.begin(); step != steps_.end() && wanted != ranges.end(); ++step) {
+    listed.value += *step;
+    if (*wanted < listed) wanted = ranges.lower_bound(listed);
+    if (wanted != ranges.end() && *wanted == listed && *step != kLongStep) return true;
+  }
+  return false;
 }
 
 std::vector<RangeId> TouchedRanges::ids() const {

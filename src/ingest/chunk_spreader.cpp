@@ -27,8 +27,8 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& heal
       chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
       wanted_(view.layout().copies()),
       to_relay_(options.to_relay),
-      patience_(
-          std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * options.usual_wait)) {}
+      patience_(std::max(2 * health.tick() + transfer_allowance(chunk_->bytes.size()),
+                         3 * options.usual_wait)) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
   absl::Cleanup give_up = [this] {
@@ -221,7 +221,7 @@ bool is_quorum(const ClusterView& view, std::span<const NodeId> synced, size_t c
          });
 }
 
-std::vector<NodeId> nearby_nodes(const ClusterView& view) {
+std::vector<NodeId> nearby_nodes(const ClusterView& view, bool leaves_cell) {
   const auto& cells = view.layout().cells();
   std::vector<NodeId> nodes;
   // Up to kCopies of each domain count, so there are spares in three domains if the cluster has
@@ -229,17 +229,19 @@ std::vector<NodeId> nearby_nodes(const ClusterView& view) {
   std::set<std::string_view> machines;
   std::map<std::string_view, size_t> in_domain;
   size_t counted = 0;
-  auto cell = cells.lower_bound(view.cell());
+  auto cell = leaves_cell ? cells.upper_bound(view.cell()) : cells.lower_bound(view.cell());
+  if (leaves_cell) nodes.push_back(view.self());
   for (size_t visited = 0;
        visited < cells.size() && (counted < 3 * kCopies || machines.size() < kCopies);
        ++visited, ++cell) {
     if (cell == cells.end()) cell = cells.begin();
     std::vector<NodeId> members = cell->second;
     // Each node of this cell starts at another place in the others.
-    std::ranges::rotate(members, visited == 0
+    std::ranges::rotate(members, visited == 0 && !leaves_cell
                                      ? std::ranges::lower_bound(members, view.self())
                                      : members.begin() + view.self().value % std::ssize(members));
     for (const NodeId id : members) {
+      if (leaves_cell && id == view.self()) continue;
       const NodeInfo& node = *view.layout().node(id);
       size_t& alike = in_domain[node.domain];
       const bool is_able = view.can_store(id) && node.takes_data();

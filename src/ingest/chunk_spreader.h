@@ -75,7 +75,7 @@ bool is_quorum(const ClusterView& view, std::span<const NodeId> synced, size_t c
                std::span<const NodeId> others);
 
 // This node first, then the rest of its cell, then nodes of other cells until there are a few in
-// each of three failure domains.
-std::vector<NodeId> nearby_nodes(const ClusterView& view);
+// each of three failure domains. With `leaves_cell` the next cell takes the place of its own.
+std::vector<NodeId> nearby_nodes(const ClusterView& view, bool leaves_cell = false);
 
 }  // namespace chunkwise

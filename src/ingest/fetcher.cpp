@@ -13,6 +13,8 @@ namespace {
 
 // This node may have to connect to each, and asking more would then only add to its work.
 constexpr Duration kPatiencePerHolder = 8ms;
+// Two relays' views are seldom further apart.
+constexpr uint64_t kEpochsOfSkew = 100;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ class Fetcher::Gathering {
       untried_[index] = chunk.holders;
       bytes += chunk.bytes;
     }
-    patience_ = 100ms + transfer_allowance(bytes);
+    patience_ = 100ms + transfer_allowance(bytes) + 2 * fetcher_.health_.usual_trip();
     ask_about(still_needed());
     patience_ += std::ssize(asked_) * kPatiencePerHolder;
     while (!untried_.empty() && calls_.pending() > 0) {
@@ -107,8 +109,15 @@ class Fetcher::Gathering {
     const ClusterView& view = fetcher_.view_;
     const size_t sure = std::max<size_t>(holders.size() - 1, 1);
     const NodeId turn = holders[view.cell().value % sure];
+    // A slow node cannot afford to connect to everybody. Nor can all relays at once, as when keys
+    // change cells and offers are cut for the wrong ones.
+    const bool are_keys_moving =
+        view.epoch().value - view.layout().spans_version().value < kEpochsOfSkew;
+    const bool keeps_to_relays =
+        fetcher_.health_.is_all_slow() || (are_keys_moving && view.is_relay(view.self()));
     auto best = std::ranges::min_element(holders, {}, [&](NodeId holder) {
-      return std::tuple(fetcher_.health_.state(holder), holder != view.self(), holder != turn);
+      return std::tuple(fetcher_.health_.state(holder), holder != view.self(),
+                        keeps_to_relays && !view.is_relay(holder), holder != turn);
     });
     const NodeId holder = *best;
     holders.erase(best);
@@ -248,7 +257,8 @@ Task<> Fetcher::describe_unfetched(Delivery& delivery) {
 
 Task<Feed> Fetcher::call_for_feed(ReadFeed request, bool as_relay) {
   // One epoch can be very large, as that of a bulk load is.
-  const Duration timeout = request.wait_ms * 1ms + 300ms * (1 << std::min(feeds_timed_out_, 4));
+  const Duration timeout = request.wait_ms * 1ms + 300ms * (1 << std::min(feeds_timed_out_, 4)) +
+                           2 * health_.usual_trip();
   auto feed = co_await attempt(as_relay ? members_.call(std::move(request), timeout)
                                         : route_.read_feed(std::move(request), timeout));
   if (feed) feeds_timed_out_ = 0;
@@ -273,7 +283,8 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   const auto relays = view_.relays_of(view_.cell());
   const size_t seat = 2 * view_.cell().value + (!relays.empty() && relays.front() == view_.self());
   const Address follower = followers[seat % followers.size()];
-  auto feed = co_await attempt(env_.rpc().call(follower, relay_request(after, kWait), 2 * kWait));
+  auto feed = co_await attempt(
+      env_.rpc().call(follower, relay_request(after, kWait), 2 * (kWait + health_.usual_trip())));
   if (feed && feed->horizon.epoch > after && co_await attempt(log_.follow(feed->history))) {
     CW_PROBE("ingest.feed_from_follower");
     co_return feed.take();

@@ -285,7 +285,10 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphor
     chunk.cleared = view_.epoch();
     co_await require_no_repeat(writes, std::max(deadline, env_.now() + kLeastTimeForChunk));
     const bool offered = is_offered(chunk.info, view_, settings_);
-    spreader.emplace(env_, view_, health_, nearby_nodes(view_), std::move(chunk),
+    // Slow relays' offers would come too late, and all cells would then fetch from this one.
+    const bool leaves_cell = offered && health_.is_all_slow();
+    if (leaves_cell) CW_PROBE("ingest.chunk_left_slow_cell");
+    spreader.emplace(env_, view_, health_, nearby_nodes(view_, leaves_cell), std::move(chunk),
                      ChunkSpreader::Options{usual_wait_, offered});
     const Time began = env_.now();
     const Time end = std::max(deadline, began + kLeastTimeForChunk);

@@ -11,6 +11,11 @@ constexpr Duration kKeptFor = 5s;
 constexpr Duration kLatest = 30ms;  // An offer that comes later than its commit.
 // Offers take at most this part of a relay's thread.
 constexpr double kShareOfThread = 0.3125;
+// Commits and pulls must not wait behind a message for every relay, so those go a few at a time.
+constexpr int kCellsAtOnce = 4;
+constexpr Duration kSettledAfter = 1s;
+constexpr Duration kBetweenGreetings = 2min;  // Less than the default of peer_idle_time.
+constexpr int kCostsOfGreeting = 200;
 constexpr size_t kMostBeingCut = 64;
 constexpr size_t kMostKept = 1 << 16;
 
@@ -45,6 +50,7 @@ Offers::Offers(Env& env, ClusterView& view, const IngestSettings& settings)
     return Empty{};
   });
   tasks_.spawn(send_forever());
+  tasks_.spawn(greet_forever());
 }
 
 void Offers::make(const ChunkInfo& chunk, const Bytes& stored) {
@@ -83,15 +89,45 @@ Duration Offers::gap() const {
 }
 
 Task<> Offers::send_forever() {
-  for (Pacer pacer; true; pacer.count(env_.now(), gap())) {
+  for (Pacer pacer; true;) {
     co_await made_.wait();
     co_await env_.sleep_until(pacer.ready());
-    for (auto& [cell, offers] : std::exchange(unsent_, {})) {
-      const SendOffers message{std::move(offers)};
-      for (const NodeId relay : view_.relays_of(cell)) {
-        capture([&] { env_.rpc().notify(view_.address_of(relay), message); });
+    if (unsent_.empty()) continue;
+    pacer.count(env_.now(), gap());
+    CellId last;
+    for (int cells = 1; unsent_.upper_bound(last) != unsent_.end(); ++cells) {
+      auto next = unsent_.extract(unsent_.upper_bound(last));
+      last = next.key();
+      send(last, std::move(next.mapped()));
+      if (cells % kCellsAtOnce == 0) co_await env_.sleep(2 * kCellsAtOnce * settings_.message_cost);
+    }
+  }
+}
+
+// After a lull, all relays would otherwise connect to each other for the first few chunks.
+Task<> Offers::greet_forever() {
+  for (Time due; true; co_await env_.sleep(kSettledAfter)) {
+    const auto cells = std::views::keys(view_.layout().cells());
+    if (!view_.is_relay(view_.self()) || cells.size() <= kCellsAtOnce)
+      due = {};
+    else if (due == Time{})
+      due = env_.now();
+    else if (env_.now() >= due) {
+      due = env_.now() + kBetweenGreetings;
+      std::vector<CellId> others(cells.begin(), cells.end());
+      env_.random().shuffle(others);
+      for (const CellId cell : others) {
+        send(cell, {});
+        co_await env_.sleep(kCostsOfGreeting * settings_.message_cost);
       }
     }
+  }
+}
+
+void Offers::send(CellId cell, std::vector<Offer> offers) {
+  const SendOffers message{std::move(offers)};
+  for (const NodeId relay : view_.relays_of(cell)) {
+    capture([&] { env_.rpc().notify(view_.address_of(relay), message); });
   }
 }
 

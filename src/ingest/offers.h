@@ -49,6 +49,8 @@ class Offers {
 
   Task<> cut(ChunkInfo chunk, Bytes stored);
   Task<> send_forever();
+  Task<> greet_forever();
+  void send(CellId cell, std::vector<Offer> offers);
   Duration gap() const;
   void keep(Offer offer);
   void drop(ChunkId chunk);

@@ -135,7 +135,8 @@ Task<> Subscriber::follow_forever() {
 Duration Subscriber::pull_gap() const {
   const auto nodes = static_cast<int64_t>(node_.view.cell_size());
   if (!node_.view.has_relays()) return (nodes - 1) * kDirectGapPerNode;
-  return std::max<int64_t>(nodes - int64_t{kSmallCell}, 0) * settings_.pull_spacing;
+  return std::max<int64_t>(nodes - int64_t{kSmallCell}, 0) * settings_.pull_spacing +
+         node_.health.usual_trip();
 }
 
 // Nodes pull seldom, but at once for a reader unless readers keep coming.
@@ -144,7 +145,10 @@ Task<> Subscriber::wait_for_turn() {
   if (gap <= Duration{}) co_return;
   if (!co_await within(2 * gap, node_.view.until_wanting())) co_return;
   co_await env_.sleep_until(pulls_.ready());
-  pulls_.count(env_.now(), gap);
+  // The gap is for a relay of one core.
+  pulls_.count(env_.now(), std::max(gap * settings_.message_cost.count() /
+                                        IngestSettings().message_cost.count(),
+                                    node_.health.usual_trip()));
 }
 
 Task<> Subscriber::follow_once() {
@@ -252,8 +256,10 @@ Task<> Subscriber::watch_readers_forever() {
     const Epoch wanted = node_.view.wanted();
     if (wanted <= node_.view.epoch()) continue;
     const Time began = env_.now();
-    const Duration patience = std::max(pull_gap() + PeerHealth::kTick, 3 * usual);
-    while (!co_await within(patience, node_.view.reach(wanted))) {
+    const auto patience = [&] {
+      return std::max(pull_gap() + 2 * node_.health.tick() - PeerHealth::kTick, 3 * usual);
+    };
+    while (!co_await within(patience(), node_.view.reach(wanted))) {
       if (!node_.view.has_relays() || relay_.empty() || relay_ == env_.address()) continue;
       node_.health.shun(relay_);
       node_.health.check(relay_, began);
@@ -417,6 +423,8 @@ Task<> Subscriber::wait_for_flush() {
 Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,
                                  ReadPurpose purpose) {
   const uint64_t direct_before = direct_deliveries_;
+  // Where all are slow, the other holders are no further.
+  deadline += node_.health.allowance();
   // A wait also lets other tasks run, which a holder that opens many ranges must do now and then.
   constexpr uint64_t kReadsInOneTurn = 16;
   const bool waits = ++reads_ % kReadsInOneTurn == 0 || !is_complete(table, keys, snapshot);

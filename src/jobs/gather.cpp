@@ -282,7 +282,7 @@ class Gathering {
     // Most of that allowance is for the spread of queues, which by now has shown itself.
     if (late_at_ && durations_.size() + 1 == requests_.size()) {
       const Duration allowed = from_seconds(kLastFactor * to_seconds(env_.now() - began_));
-      late_at_ = std::min(*late_at_, began_ + allowed + kLateMargin);
+      late_at_ = std::min(*late_at_, began_ + allowed + kLateMargin + allowance());
     }
   }
 
@@ -316,8 +316,11 @@ class Gathering {
     return true;
   }
 
+  // Where all are slow, moving a share would only add to the messages that make them so.
+  Duration allowance() const { return context_.store.health().allowance(); }
+
   void note_usual_time(double seconds) {
-    late_at_ = began_ + from_seconds(kLateFactor * seconds) + kLateMargin;
+    late_at_ = began_ + from_seconds(kLateFactor * seconds) + kLateMargin + allowance();
   }
 
   // None if no keys of this share wait for `result`, which then keeps its seed for those of
@@ -507,7 +510,7 @@ class Gathering {
   bool is_stuck(const Request& request) const {
     const Duration work = from_seconds(request.predicted_seconds);
     return request.recalled && route_.has_relief && work < kSlowMargin / 2 &&
-           env_.now() - *request.recalled > kStuckTime + kSlowFactor * work &&
+           env_.now() - *request.recalled > kStuckTime + kSlowFactor * work + allowance() &&
            CW_OPTIMISE("stuck_shares");
   }
 
@@ -517,7 +520,7 @@ class Gathering {
     // Shares that went to few holders are far from equal.
     const Duration own = from_seconds(request.predicted_seconds * context_.load.pace(request.node));
     return env_.now() - request.sent >
-           kSlowFactor * std::max(durations_[half - 1], own) + kSlowMargin;
+           kSlowFactor * std::max(durations_[half - 1], own) + kSlowMargin + allowance();
   }
 
   Refusal refusal_of(const KeyInterval& keys) const {

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "cluster/replicas/replica_calls.h"
 #include "ingest/test_cluster.h"
 
@@ -88,6 +89,23 @@ TEST_F(Replicas, AMoveToAnotherCellMissesNoWrite) {
   const Epoch last = write(0, {{3, 3}});
   expect_everywhere(last, {{1, 1}, {2, 2}, {3, 3}});
   EXPECT_EQ(error_of([&] { read(index_of(old), last); }).code(), ErrorCode::kStale);
+}
+
+TEST_F(Replicas, ANewCopyFetchesOnlyTheChunksThatHaveRecordsForIt) {
+  settings.cluster.cell_size = 3;
+  start(6);
+  create_table({10, 20});
+  wait_for_trim(write(0, {{15, 1}}));
+  const Range range = range_of(15);
+  const ReplicaTicket ticket = prepare(outsider(range), range);
+  const uint64_t before = probe_counter("cluster.untouched_chunk_left_out");
+  write(0, {{1, 2}, {21, 2}});
+  write(0, {{1, 3}, {16, 3}});
+  const Epoch last = write(0, {{2, 4}, {22, 4}});
+  submit(MoveRange{range.id, range.version, {range.holders[1].node}, {ticket}});
+  simulator.run_for(1s);
+  expect_everywhere(last, {{1, 3}, {2, 4}, {15, 1}, {16, 3}, {21, 2}, {22, 4}});
+  EXPECT_EQ(probe_counter("cluster.untouched_chunk_left_out"), before + 2);
 }
 
 TEST_F(Replicas, AFreshCopyThatIsFarBehindRefusesAHurriedReaderAtOnce) {

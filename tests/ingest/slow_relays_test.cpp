@@ -93,6 +93,39 @@ TEST_F(SlowRelays, ASlowCellDoesNotKeepChangingThem) {
   EXPECT_EQ(probe_counter("cluster.passed_over"), before + 2);
 }
 
+TEST_F(SlowRelays, APeerThatAnswersLateIsGivenLongerNextTime) {
+  PeerHealth& health = node(1).health();
+  const Address slow = address(plain.back());
+  machine(plain.back()).set_link({.delay = 300ms});
+  const auto falls_silent = [&] {
+    simulator.run_on(machine(1),
+                     [&]() -> Task<> { co_return health.check(slow, machine(1).env().now()); });
+    return simulator.run_until([&] { return health.state(slow) == PeerState::kSilent; }, 1s);
+  };
+  EXPECT_TRUE(falls_silent());
+  simulator.run_for(300ms);
+  EXPECT_EQ(health.state(slow), PeerState::kGood);
+  EXPECT_FALSE(falls_silent());
+  EXPECT_FALSE(health.is_all_slow());
+}
+
+TEST_F(SlowRelays, ASlowCellLeavesItsChunksToAnother) {
+  for (const NodeId node : layout().cells().at(cell)) {
+    machine(index_of(node)).set_link({.delay = 100ms});
+  }
+  run(5s);
+  EXPECT_TRUE(node(plain.front()).health().is_all_slow());
+  const uint64_t before = probe_counter("ingest.chunk_left_slow_cell");
+  run(1s);
+  EXPECT_GT(probe_counter("ingest.chunk_left_slow_cell"), before);
+
+  for (const NodeId node : layout().cells().at(cell)) {
+    machine(index_of(node)).set_link({});
+  }
+  run(6s);
+  EXPECT_FALSE(node(plain.front()).health().is_all_slow());
+}
+
 TEST_F(SlowRelays, AnOrdinaryWriteAsksForNoCredit) {
   const uint64_t before = probe_counter("ingest.credit_asked_for");
   run(2s);

@@ -20,5 +20,8 @@ add_test(NAME simulate_scale COMMAND simulate_scale 80 load rest jobs writes kil
 if(NOT CHUNKWISE_SANITIZE)
   add_test(NAME simulate_slow_links COMMAND simulate_scale 80 writes slow-follower-link slow-relay-link slow-leader-link
                                             --direct-nodes 2 --batches 100 --longest-wait 3)
+  # So many replicas on a node that its heartbeats have only their changes.
+  add_test(NAME simulate_election COMMAND simulate_scale 40 both kill-leader --ranges-per-node 15 --batches 50 --jobs 2
+                                          --patience 2 --share-layouts --longest-wait 1.2)
   add_test(NAME simulate_mass_start COMMAND simulate_scale 1000 load --ranges-per-node 1 --longest-phase 20)
 endif()

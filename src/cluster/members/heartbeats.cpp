@@ -58,8 +58,7 @@ Task<> Heartbeats::beat_forever() {
     beat.report.cut_off = reach_.is_cut_off();
     news_.shorten(beat.report);
     const std::vector<Address> relays = health_.relays();
-    auto answer =
-        co_await attempt(health_.call(relays, std::move(beat), settings_.heartbeat_interval));
+    auto answer = co_await attempt(health_.call(relays, std::move(beat), patience()));
     if (!answer) {
       // The next in line may still reach the leader.
       for (const Address& relay : relays) {
@@ -71,6 +70,11 @@ Task<> Heartbeats::beat_forever() {
     // A relay's own word is the newer one.
     if (relays.front() != env_.address()) view_.set_health(std::move(answer->health));
   }
+}
+
+Duration Heartbeats::patience() const {
+  return settings_.heartbeat_interval +
+         2 * std::min(health_.usual_trip(), settings_.heartbeat_interval);
 }
 
 Heartbeats::Answer Heartbeats::on_heartbeat(NodeReport report) {
@@ -120,7 +124,8 @@ Task<> Heartbeats::report_forever() {
 
 Task<> Heartbeats::report() {
   const Time began = env_.now();
-  ReportCell request{.progress = std::exchange(progress_, {})};
+  ReportCell request{.progress = std::exchange(progress_, {}),
+                     .usual_trip_ms = static_cast<uint32_t>(health_.usual_trip() / 1ms)};
   std::vector<std::pair<NodeId, Incarnation>> senders;
   for (const auto& [node, heard] : heard_) {
     if (!heard.report) continue;
@@ -128,8 +133,7 @@ Task<> Heartbeats::report() {
     senders.emplace_back(node, heard.incarnation);
   }
   if (request.reports.empty() && request.progress.empty()) co_return;
-  ReportCell::Reply reply =
-      co_await members_.call(std::move(request), settings_.heartbeat_interval);
+  ReportCell::Reply reply = co_await members_.call(std::move(request), patience());
   for (size_t index = 0; index < senders.size(); ++index) {
     Heard& heard = heard_.at(senders[index].first);
     if (heard.incarnation == senders[index].second) heard.known = reply.versions[index];

@@ -29,8 +29,9 @@ struct ReportCell {
 
   std::vector<AgedReport> reports;
   std::map<NodeId, Epoch> progress;
+  uint32_t usual_trip_ms = 0;  // See PeerHealth.
 
-  CW_FIELDS(reports, progress)
+  CW_FIELDS(reports, progress, usual_trip_ms)
 };
 
 // How often a relay tells the leader of progress. Together they do so about 80 times a second.
@@ -55,6 +56,7 @@ class Heartbeats {
   struct Answer;
 
   Task<> beat_forever();
+  Duration patience() const;
   Answer on_heartbeat(NodeReport report);
   Task<> report_forever();
   Task<> report();

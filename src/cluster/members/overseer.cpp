@@ -159,12 +159,14 @@ ReportCell::Reply Overseer::on_report(ReportCell request) {
     const NodeId node = aged.report.node;
     suspects_.erase(node);
     note_progress(node, aged.report.epoch);
+    const NodeReport head{.incarnation = aged.report.incarnation, .behind = aged.report.behind};
     versions.push_back(census_.record(std::move(aged.report), env_.now() - aged.age_ms * 1ms));
-    note_return(node);
+    note_return(node, head);
   }
   for (const auto& [node, epoch] : request.progress) {
     note_progress(node, epoch);
   }
+  credit_->note_trip(request.usual_trip_ms * 1ms, env_.now());
   credit_->settle(suspects_, env_.now());
   reported_.wake_all();
   return {{suspects_, state_.horizon().epoch, failing_, credit_->slowest_cell(), lost_, unchecked_,
@@ -177,10 +179,12 @@ void Overseer::note_progress(NodeId node, Epoch epoch) {
   lags_.note_progress(node, epoch, env_.now());
 }
 
-void Overseer::note_return(NodeId id) {
+void Overseer::note_return(NodeId id, const NodeReport& sent) {
   const NodeInfo* node = state_.layout().node(id);
   if (node == nullptr || checked_[id] == node->incarnation) return;
   const NodeReport* report = census_.report(*node);
+  // A new leader's census cannot take a report of changes, but what it says is lacking is all.
+  if (report == nullptr && sent.incarnation == node->incarnation) report = &sent;
   const auto has_it = [](const auto& behind) { return behind.second != Epoch{}; };
   if (report != nullptr && std::ranges::all_of(report->behind, has_it)) {
     checked_[id] = node->incarnation;

@@ -40,7 +40,7 @@ class Overseer {
   void require_leadership();
   ReportCell::Reply on_report(ReportCell request);
   void note_progress(NodeId node, Epoch epoch);
-  void note_return(NodeId id);
+  void note_return(NodeId id, const NodeReport& sent);
   Task<AskCredit::Reply> on_ask_credit(AskCredit ask);
 
   Task<> watch_forever();

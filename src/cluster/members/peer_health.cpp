@@ -12,6 +12,8 @@ constexpr Duration kShunnedFor = 3s;
 // By then the cluster's own heartbeats have taken over.
 constexpr Duration kLongestPinging = 10s;
 constexpr Duration kBetweenPings = 250ms;
+constexpr Duration kLongestUsualTrip = 500ms;
+constexpr Duration kUsualFor = 5s;  // It fades to nothing in this time.
 
 struct Ping : Empty {
   static constexpr std::string_view kMethod = "cluster.ping";
@@ -121,24 +123,54 @@ void PeerHealth::start_pinging(const Address& peer, Duration timeout) {
 }
 
 // A peer that has just been slow is overloaded, and its callers' leaving would overload the next.
+// So a late answer still counts, and says how long to wait next time.
 Task<> PeerHealth::ping_until_heard(Address address, Duration timeout) {
   Peer& peer = peers_[address];
-  if (env_.now() - peer.heard > kShunnedFor) peer.last_ping = {};
+  const Time began = env_.now();
+  if (began - peer.heard > kShunnedFor) peer.last_ping = {};
+  Completions<> pings;
+  const auto ping = [&]() -> Task<> {
+    const Time sent = env_.now();
+    co_await env_.rpc().call(address, Ping{}, kLongestPinging);
+    peer.heard = env_.now();
+    peer.last_ping = std::min(env_.now() - sent, timeout);
+    note_trip(address, env_.now() - sent);
+  };
   // Those who wait for the peer look every eighth of `timeout`, and must see that it was silent.
   Backoff backoff(timeout / 4, timeout);
-  for (const Time end = env_.now() + kLongestPinging; env_.now() < end;) {
+  while (env_.now() < began + kLongestPinging) {
     const Time sent = env_.now();
-    if (co_await attempt(env_.rpc().call(address, Ping{}, timeout + 2 * peer.last_ping))) {
-      peer.heard = env_.now();
-      peer.last_ping = std::min(env_.now() - sent, timeout);
+    pings.add(ping);
+    const auto late = [&] { return sent + timeout + slack_for(peer); };
+    while (env_.now() < late() && !co_await pings.next_until(late())) {
     }
     if (peer.heard >= sent) break;
     CW_PROBE("cluster.ping_unanswered");
     peer.silent = true;
-    co_await env_.sleep(backoff.next(env_.random()));
+    const Time again = env_.now() + backoff.next(env_.random());
+    while (pings.pending() > 0 && peer.heard < sent && co_await pings.next_until(again)) {
+    }
+    if (peer.heard >= sent) break;
+    co_await env_.sleep_until(again);
   }
   peer.silent = false;
   peer.pinged.reset();
+}
+
+// One slow peer says nothing of the others.
+void PeerHealth::note_trip(const Address& peer, Duration length) {
+  auto& [last, other] = last_trips_;
+  if (last.peer != peer) other = last;
+  last = {peer, env_.now(), length};
+  const Duration both = std::min({length, other.length, kLongestUsualTrip});
+  if (env_.now() - other.ended > kShunnedFor) return;
+  if (both > usual_trip()) usual_ = {{}, env_.now(), both};
+  if (both > kTick) all_slow_until_ = env_.now() + kUsualFor;
+}
+
+Duration PeerHealth::usual_trip() const {
+  const Duration left = std::max(usual_.ended + kUsualFor - env_.now(), Duration());
+  return usual_.length * (left / 1ms) / (kUsualFor / 1ms);
 }
 
 bool PeerHealth::is_late(const Address& peer) const {
@@ -146,7 +178,7 @@ bool PeerHealth::is_late(const Address& peer) const {
   if (found == peers_.end()) return false;
   const Peer& known = found->second;
   return known.silent || (known.pinged && known.heard < *known.pinged &&
-                          env_.now() - *known.pinged >= kTick + 2 * known.last_ping);
+                          env_.now() - *known.pinged >= kTick + slack_for(known));
 }
 
 const Address* PeerHealth::Attempts::next() {
@@ -156,7 +188,7 @@ const Address* PeerHealth::Attempts::next() {
   for (size_t index = 0; index < waiting_.size(); ++index) {
     if (!waiting_[index]) continue;
     const Address& peer = peers_[index];
-    health_.check(peer, std::max(last_asked_, now - kBetweenPings));
+    health_.check(peer, std::max(last_asked_, now - kBetweenPings - 2 * health_.usual_trip()));
     is_hopeful = is_hopeful || !health_.peers_[peer].silent;
     is_prompt = is_prompt || !health_.is_late(peer);
   }

@@ -44,6 +44,18 @@ class PeerHealth {
   // relay, or if there are none. When both are in doubt, the next in line is added.
   std::vector<Address> relays() const;
 
+  // How long even a sound peer has lately taken over a ping: next to nothing, unless this node or
+  // all around it are slow. Every wait for a peer allows for it, since asking others as well would
+  // then only add to the load.
+  Duration usual_trip() const;
+  // Whether it has been over a tick in the last few seconds.
+  bool is_all_slow() const { return env_.now() < all_slow_until_; }
+  // For work of several trips. It is nothing unless all are slow.
+  Duration allowance() const {
+    return is_all_slow() ? 6 * std::max(usual_trip(), kTick) : Duration();
+  }
+  Duration tick() const { return kTick + 2 * usual_trip(); }
+
   void heard(const Address& peer);
   void shun(const Address& peer);
   void shun(NodeId node);
@@ -63,7 +75,7 @@ class PeerHealth {
     while (true) {
       if (const Address* next = attempts.next())
         calls.add(env_.rpc().call(*next, request, timeout));
-      auto done = co_await calls.next_within(kTick);
+      auto done = co_await calls.next_within(kTick + usual_trip() / 2);
       if (!done) continue;
       attempts.note(done->index, done->result ? std::nullopt : std::optional(done->result.error()));
       if (done->result) co_return done->result.take();
@@ -77,6 +89,12 @@ class PeerHealth {
     std::optional<Time> pinged;  // When the oldest unanswered ping was sent.
     Duration last_ping{};        // How long its answer took.
     bool silent = false;
+  };
+
+  struct Trip {
+    Address peer;
+    Time ended;
+    Duration length{};
   };
 
   // Those of one `call`.
@@ -98,11 +116,16 @@ class PeerHealth {
 
   void start_pinging(const Address& peer, Duration timeout);
   Task<> ping_until_heard(Address address, Duration timeout);
+  void note_trip(const Address& peer, Duration length);
+  Duration slack_for(const Peer& peer) const { return 2 * std::max(peer.last_ping, usual_trip()); }
   bool is_late(const Address& peer) const;
 
   Env& env_;
   const ClusterView& view_;
   std::map<Address, Peer> peers_;
+  std::array<Trip, 2> last_trips_;  // To different peers, the newest first.
+  Trip usual_;
+  Time all_slow_until_;
   Service service_;
   TaskGroup tasks_{Priority::kUrgent};
 };

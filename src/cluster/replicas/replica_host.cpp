@@ -53,7 +53,11 @@ void ReplicaHost::note(const LayoutChange* change) {
       read_seconds_.erase(id);
       offers_.erase(id);
     }
+    // In a large cluster nearly all are of other nodes. Only replicas in use have an index.
+    const bool is_tidy =
+        view_.self() && incomplete_.empty() && in_use_.size() == store_.replicas().size();
     for (const Range& range : change->ranges) {
+      if (is_tidy && !wants(range) && in_use_in(range.table, range.keys).empty()) continue;
       unsettled_.insert(range.id);
     }
     return;

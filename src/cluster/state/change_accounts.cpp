@@ -27,8 +27,12 @@ Error ChangeAccount::refusal() const {
 void ChangeAccounts::add(const LayoutChange& change, const Layout& layout) {
   const std::optional<ChangeAccount> account = account_of(change, layout);
   if (!account) return;
-  entries_.push_back({change.epoch, *account, described_bytes(change)});
-  bytes_[*account] += entries_.back().bytes;
+  if (entries_.empty() || entries_.back().epoch != change.epoch ||
+      entries_.back().account != *account)
+    entries_.push_back({change.epoch, *account, 0});
+  const uint64_t bytes = described_bytes(change);
+  entries_.back().bytes += bytes;
+  bytes_[*account] += bytes;
 }
 
 void ChangeAccounts::trim(Epoch through) {

@@ -18,6 +18,24 @@ auto first_after(History& history, Epoch epoch) {
   return std::ranges::upper_bound(history, epoch, {}, [](const auto& item) { return item.epoch; });
 }
 
+// None if they are too many to be worth listing, or a table has gone.
+std::optional<std::set<RangeId>> ranges_of(const Layout& layout, const TableKeys& keys) {
+  constexpr size_t kMost = 1024;
+  std::set<RangeId> ids;
+  for (const auto& [table, set] : keys.tables()) {
+    if (layout.table(table) == nullptr) return std::nullopt;
+    for (const KeyInterval& interval : set.intervals()) {
+      for (std::optional<Key> at = interval.begin; at && interval.contains(*at);) {
+        const Range& range = layout.range_at(table, *at);
+        ids.insert(range.id);
+        if (ids.size() > kMost) return std::nullopt;
+        at = range.keys.end;
+      }
+    }
+  }
+  return ids.empty() ? std::nullopt : std::optional(std::move(ids));
+}
+
 // The first of `kept` names a parked chunk, and the others take its place. A repeat finds none.
 void divide(std::vector<CommittedChunk>& chunks, std::span<const CommittedChunk> kept) {
   const auto whole = std::ranges::find(chunks, kept.front().ref(), &CommittedChunk::ref);
@@ -55,9 +73,15 @@ Feed ClusterState::read_feed(const ReadFeed& request) const {
   through = std::min(through, request.through);
   uint64_t bytes = 0;
   uint64_t described = 0;
+  // Random keys have bounds that take in every range, though few ranges get any.
+  const std::optional<std::set<RangeId>> wanted = ranges_of(layout_, request.only);
   for (auto chunk = first_after(writes_.chunks, request.after);
        chunk != writes_.chunks.end() && chunk->epoch <= through; ++chunk) {
     if (!request.only.empty() && !request.only.overlaps(chunk->info.bounds)) continue;
+    if (wanted && !chunk->info.touched.may_include(*wanted)) {
+      CW_PROBE("cluster.untouched_chunk_left_out");
+      continue;
+    }
     feed.chunks.push_back(*chunk);
     if (chunk->info.bytes <= request.brief_up_to) feed.chunks.back().info.touched = {};
     bytes += bytes_of(*chunk, ChunkKind::kBatches) + bytes_of(*chunk, ChunkKind::kParked);

@@ -67,13 +67,13 @@ Task<> Ballast::stage_share(size_t machine, size_t range_bytes) {
   }
 }
 
-WriteBatch Ballast::scattered_batch(size_t count, size_t bytes) {
+WriteBatch Ballast::scattered_batch(size_t count, size_t bytes, WriteKind kind) {
   RecordBatch records = RecordBatch::with_all_columns(world_.schema);
   while (records.size < count) {
     const auto range = static_cast<int64_t>(world_.random().below(ranges_));
     add_record(records, range, bytes / count);
   }
-  return WriteBatch::make(world_.schema, std::move(records));
+  return WriteBatch::make(world_.schema, std::move(records), kind);
 }
 
 void Ballast::add_record(RecordBatch& records, int64_t range, size_t bytes) {

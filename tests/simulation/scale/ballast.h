@@ -13,8 +13,8 @@ class Ballast {
   void create();
   // Every machine stages its share of the ranges at once, in a page for each, as bench/fleet does.
   void load(size_t range_bytes);
-  // New records for ranges all over the table.
-  WriteBatch scattered_batch(size_t count, size_t bytes);
+  // Puts or updates of new keys, for ranges all over the table.
+  WriteBatch scattered_batch(size_t count, size_t bytes, WriteKind kind);
 
  private:
   Task<> stage_share(size_t machine, size_t range_bytes);

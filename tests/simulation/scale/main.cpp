@@ -40,12 +40,20 @@ int main(int argc, char** argv) {
   app.add_option("--batches", options.rates.batches, "Writes a second");
   app.add_option("--batch-records", options.rates.batch_records)->check(CLI::PositiveNumber);
   app.add_option("--batch-bytes", options.rates.batch_bytes);
+  app.add_option("--updates", options.rates.updates, "The share of the batches that are updates")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--jobs", options.rates.jobs, "Scans of the whole table, a second");
   app.add_option("--patience", options.patience, "Seconds for the first attempt at a request");
   app.add_option("--longest-wait", options.longest_wait, "Fail if a request takes more seconds");
   app.add_option("--longest-phase", options.longest_phase, "Or if a start or a load does");
   app.add_flag("--share-layouts", options.shares_layouts,
                "Nodes share one copy of each layout, and setting up sends none");
+  app.add_flag("--warm", options.is_warm, "Connections cost nothing, as if all had been made");
+  app.add_option("--stretch", options.stretch, "Times the usual length of phases with traffic")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--at-once", options.at_once,
+                 "Each phase after 'apart' has a copy of the cluster; so many run at once")
+      ->check(CLI::PositiveNumber);
   app.add_option("--every", options.every, "Also report every so many seconds of a phase");
   app.add_flag("--by-method", options.by_method, "Say which messages they are");
   CLI11_PARSE(app, argc, argv);
@@ -57,7 +65,9 @@ int main(int argc, char** argv) {
   cost = std::chrono::duration_cast<Duration>(cost * std::clamp(options.slowness, 0.125, 1.0));
   spdlog::set_level(spdlog::level::off);
   try {
-    Trial(options).run(phases);
+    Trial trial(options);
+    trial.run(phases);
+    std::_Exit(0);  // Taking thousands of nodes down would take minutes.
   } catch (const std::exception& error) {
     fmt::print("FAILED: {}\n", error.what());
     return 1;

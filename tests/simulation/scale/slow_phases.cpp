@@ -18,7 +18,7 @@ void Trial::slow_leader_disk() {
   layout();
   DiskFaults& disk = world_.simulator.node(world_.leader()->env.address()).disk_faults();
   const DiskFaults usual = std::exchange(disk, {.min_delay = 1s, .max_delay = 2s});
-  measure_traffic("the leader's disk is slow", options_.rates, kSlowFor);
+  measure_traffic("the leader's disk is slow", options_.rates, stretched(kSlowFor));
   disk = usual;
 }
 
@@ -71,7 +71,7 @@ void Trial::slow_cell() {
 void Trial::measure_slow_link(std::string_view name, const Address& address) {
   SimNode& machine = world_.simulator.node(address);
   machine.set_link(kFarLink);
-  measure_traffic(name, options_.rates, kSlowFor);
+  measure_traffic(name, options_.rates, stretched(kSlowFor));
   machine.set_link({});
 }
 
@@ -84,11 +84,11 @@ void Trial::measure_slow_cores(std::string_view name, const std::vector<Address>
   // Writers that a slow cell holds back would otherwise take many times as long to catch up.
   world_.simulator.spawn_on(world_.simulator.node("test"), [&]() -> Task<> {
     scale(options_.slow);
-    co_await world_.env().sleep(kSlowFor);
+    co_await world_.env().sleep(stretched(kSlowFor));
     scale(1 / options_.slow);
   });
   meter_.slowed = {addresses.begin(), addresses.end()};
-  measure_traffic(name, options_.rates, kSlowFor + 1s);
+  measure_traffic(name, options_.rates, stretched(kSlowFor) + 1s);
   meter_.slowed.clear();
 }
 

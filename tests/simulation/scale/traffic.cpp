@@ -117,12 +117,15 @@ Task<> Traffic::write() {
 Task<> Traffic::write_ballast(Time first, Duration gap, Time end) {
   for (Time due = first; due < end; due += gap) {
     co_await world_.env().sleep_until(due);
-    const WriteRequest request{ballast_.table(),
-                               {WriterId{++writers_}, 1, world_.model.newest()},
-                               ballast_.scattered_batch(rates_.batch_records, rates_.batch_bytes)};
+    const bool is_update = rates_.updates > 0 && world_.random().chance(rates_.updates);
+    const WriteRequest request{
+        ballast_.table(),
+        {WriterId{++writers_}, 1, world_.model.newest()},
+        ballast_.scattered_batch(rates_.batch_records, rates_.batch_bytes,
+                                 is_update ? WriteKind::kUpdate : WriteKind::kPut)};
     co_await insist(
         [request](Server& server, Time deadline) { return server.store.write(request, deadline); },
-        waits_.writes, due);
+        is_update ? waits_.updates : waits_.writes, due);
   }
 }
 

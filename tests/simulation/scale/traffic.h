@@ -15,6 +15,7 @@ class Traffic {
     size_t batch_bytes = 0;  // Of those that go to the ballast, as most do.
     size_t batch_records = 64;
     size_t in_flight = 0;  // Further jobs, each of which begins when another ends.
+    double updates = 0;    // The share of the ballast's batches that are.
   };
 
   struct Wait {
@@ -23,6 +24,7 @@ class Traffic {
   };
   struct Waits {
     std::vector<Wait> writes;
+    std::vector<Wait> updates;
     std::vector<Wait> jobs;
   };
 

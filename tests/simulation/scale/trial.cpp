@@ -1,6 +1,8 @@
 #include "simulation/scale/trial.h"
 
 #include <fmt/ranges.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "base/probe.h"
 
@@ -40,8 +42,11 @@ double print_waits(std::string_view what, std::vector<Traffic::Wait> waits) {
 
 const std::map<std::string, Trial::Phase>& Trial::phases() {
   static const std::map<std::string, Phase> kPhases{
+      {"apart", nullptr},
       {"load", &Trial::load},
       {"rest", &Trial::rest},
+      {"warm-up", &Trial::warm_up},
+      {"empty-jobs", &Trial::run_empty_jobs},
       {"jobs", &Trial::run_jobs},
       {"writes", &Trial::write},
       {"both", &Trial::run_both},
@@ -80,6 +85,7 @@ Trial::Trial(const TrialOptions& options)
       traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange,
                std::chrono::duration_cast<Duration>(options.patience * 1s)) {
   world_.simulator.network_costs() = costs_at(options.slowness);
+  if (options.is_warm) world_.simulator.network_costs().connection = {};
   world_.on_start = [this](Server& server) { give_core(server); };
 }
 
@@ -94,8 +100,9 @@ void Trial::give_core(Server& server) {
   server.executor.time_per_record = {};
   server.executor.before_result = [this, &server, core, range_seconds](const Piece& piece) {
     const auto ranges = server.store.view().layout().ranges_in(world_.table, piece.interval);
-    const auto read = std::ranges::count_if(
-        ranges, [&](const Range* range) { return piece.keys.overlaps(range->keys); });
+    const auto read = std::ranges::count_if(ranges, [&](const Range* range) {
+      return !are_jobs_empty_ && piece.keys.overlaps(range->keys);
+    });
     return core->run(server.env, from_seconds(range_seconds * static_cast<double>(read)));
   };
 }
@@ -119,11 +126,46 @@ void Trial::run(const std::vector<std::string>& names) {
     await_all_up();
   });
   layouts_.skips_changes = false;
-  for (const std::string& name : names) {
-    (this->*phases().at(name))();
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    if (*name == "apart") return run_apart({name + 1, names.end()});
+    (this->*phases().at(*name))();
   }
+  check_answers();
+}
+
+// Each in a process of its own, which shares this one's memory, and prints to a file PHASE.txt.
+void Trial::run_apart(std::span<const std::string> names) {
+  // Their deltas are in shared memory, where the processes would overwrite each other's.
+  if (world_.model.readings() > 0) throw Violation("no job may run before 'apart'");
+  size_t running = 0;
+  size_t failed = 0;
+  const auto wait_for_one = [&] {
+    int status = 0;
+    if (wait(&status) < 0 || status != 0) ++failed;
+    --running;
+  };
+  for (const std::string& name : names) {
+    if (running == options_.at_once) wait_for_one();
+    std::fflush(stdout);
+    const pid_t child = fork();
+    if (child < 0) throw Violation("no process could be started for {}", name);
+    ++running;
+    if (child > 0) continue;
+    if (std::freopen((name + ".txt").c_str(), "w", stdout) == nullptr)
+      throw Violation("{}.txt cannot be written", name);
+    if (const Phase phase = phases().at(name)) (this->*phase)();
+    return check_answers();
+  }
+  while (running > 0) {
+    wait_for_one();
+  }
+  if (failed > 0) throw Violation("{} of the phases failed; see their files", failed);
+}
+
+void Trial::check_answers() {
   world_.model.check();
   fmt::print("all {} jobs were exact\n", world_.model.readings());
+  std::fflush(stdout);
 }
 
 void Trial::load() {
@@ -138,19 +180,35 @@ void Trial::rest() {
   measure("at rest", [&] { world_.simulator.run_for(2s); });
 }
 
+// Long enough for nearly all nodes to have written, and to have connected to the log.
+void Trial::warm_up() {
+  const double batches = static_cast<double>(options_.nodes) / 10;
+  measure_traffic("warming up", {.batches = batches, .jobs = 2, .batch_records = 16}, 60s);
+}
+
+void Trial::run_empty_jobs() {
+  Traffic::Rates rates = options_.rates;
+  rates.in_flight = 0;
+  rates.jobs = std::max(rates.jobs, 10.0);
+  are_jobs_empty_ = true;
+  measure_traffic("empty jobs and writes", rates, stretched(4s));
+  are_jobs_empty_ = false;
+}
+
 void Trial::run_jobs() {
-  measure_traffic("jobs", {.jobs = options_.rates.jobs, .in_flight = options_.rates.in_flight}, 3s);
+  measure_traffic("jobs", {.jobs = options_.rates.jobs, .in_flight = options_.rates.in_flight},
+                  stretched(3s));
 }
 
 void Trial::write() {
   Traffic::Rates rates = options_.rates;
   rates.jobs = 0;
   rates.in_flight = 0;
-  measure_traffic("writes", rates, 3s);
+  measure_traffic("writes", rates, stretched(3s));
 }
 
 void Trial::run_both() {
-  measure_traffic("jobs and writes", options_.rates, 4s);
+  measure_traffic("jobs and writes", options_.rates, stretched(4s));
 }
 
 void Trial::burst() {
@@ -162,15 +220,16 @@ void Trial::burst() {
 
 void Trial::kill_leader() {
   layout();
-  measure_fault("the leader is killed", {world_.leader()->env.address()}, false, 3s, 2s);
+  measure_fault("the leader is killed", {world_.leader()->env.address()}, false, stretched(3s),
+                stretched(2s));
 }
 
 void Trial::kill_relay() {
-  measure_fault("a relay is killed", {some_cell().back()}, false, 4s, 3s);
+  measure_fault("a relay is killed", {some_cell().back()}, false, stretched(4s), stretched(3s));
 }
 
 void Trial::pause_relay() {
-  measure_fault("a relay is paused", {some_cell().back()}, true, 5s, 3s);
+  measure_fault("a relay is paused", {some_cell().back()}, true, stretched(5s), stretched(3s));
 }
 
 void Trial::lose_data_node() {
@@ -186,7 +245,8 @@ void Trial::lose_zone() {
   const uint64_t moves = probe_counter("balance.swap");
   const uint64_t copies = probe_counter("cluster.replica_copied");
   const Time back = world_.simulator.now() + kBeforeFault + from_seconds(options_.seconds);
-  measure_fault("a zone is lost", some_domain(), false, from_seconds(options_.seconds), 10s);
+  measure_fault("a zone is lost", some_domain(), false, from_seconds(options_.seconds),
+                stretched(10s));
   world_.await(
       "no range is short", [&] { return world_.simulator.run(world_.counts_none_short()); },
       from_seconds(options_.longest_phase));
@@ -274,7 +334,8 @@ void Trial::measure_traffic(std::string_view name, Traffic::Rates rates, Duratio
   Traffic::Waits waits;
   meter_.measure(name, [&] { waits = traffic_.run(rates, length); });
   const double write = print_waits("writes", waits.writes);
-  const double longest = std::max(write, print_waits("jobs", waits.jobs));
+  const double update = print_waits("updates", waits.updates);
+  const double longest = std::max({write, update, print_waits("jobs", waits.jobs)});
   if (longest > options_.longest_wait) throw Violation("a request waited {:.2f} s", longest);
 }
 

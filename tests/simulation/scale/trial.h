@@ -31,7 +31,10 @@ struct TrialOptions {
   double longest_wait = 60;
   double longest_phase = 120;
   bool by_method = false;
-  double every = 0;  // Seconds between reports within a phase.
+  bool is_warm = false;  // Connections cost nothing, as if they were all there.
+  double stretch = 1;    // Times the usual length of phases with traffic.
+  size_t at_once = 4;    // Of the phases after "apart".
+  double every = 0;      // Seconds between reports within a phase.
   bool shares_layouts = false;
 };
 
@@ -48,9 +51,11 @@ class Trial {
  private:
   void load();
   void rest();
+  void warm_up();
   void run_jobs();
   void write();
   void run_both();
+  void run_empty_jobs();
   void burst();
   void kill_leader();
   void kill_relay();
@@ -75,6 +80,11 @@ class Trial {
   void measure_slow_link(std::string_view name, const Address& address);
   void measure_slow_cores(std::string_view name, const std::vector<Address>& addresses);
 
+  void run_apart(std::span<const std::string> names);
+  void check_answers();
+  Duration stretched(Duration length) const {
+    return from_seconds(to_seconds(length) * options_.stretch);
+  }
   void give_core(Server& server);
   void add_machines(size_t count);
   void await_all_up();
@@ -92,6 +102,7 @@ class Trial {
   TrialOptions options_;
   World world_;
   size_t scanned_ranges_ = options_.nodes * (options_.job_ms > 0 ? 4 : 1);
+  bool are_jobs_empty_ = false;
   std::map<Address, double> slowness_;
   int64_t ranges_ = std::llround(options_.ranges_per_node * static_cast<double>(options_.nodes));
   Meter meter_{world_, options_.by_method, from_seconds(options_.every)};

@@ -1,0 +1,29 @@
+"""Targets that `simulate_scale` shows to be missed, and how far."""
+
+import functools
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from chunkwise.command import find_program
+
+SLOW_CELL = "80 writes slow-cell --direct-nodes 2 --batches 100 --patience 2"
+
+
+@functools.cache
+def longest_write(arguments: str) -> float:
+    """In seconds, of the last phase."""
+    line = [str(Path(find_program()).with_name("simulate_scale")), *arguments.split()]
+    printed = subprocess.run(line, check=True, capture_output=True, text=True).stdout
+    return int(re.findall(r"writes waited: .* longest (\d+) ms", printed)[-1]) / 1000
+
+
+def test_a_slow_cell_does_not_swamp_itself() -> None:
+    assert longest_write(SLOW_CELL) < 6
+
+
+@pytest.mark.known_issue("hang-1620", raises=AssertionError)
+def test_a_slow_cell_holds_no_write_up_for_two_seconds() -> None:
+    assert longest_write(SLOW_CELL) < 2
