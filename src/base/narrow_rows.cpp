@@ -180,16 +180,38 @@ char* describe(const Lane& lane, char* out) {
   return lane.has_differences ? write_varint(out + bytes, zigzag(lane.before)) : out + bytes;
 }
 
-void write_unpadded(const uint64_t* rows, size_t count, size_t bits, char* out) {
+// A row has `whole` words, and then from 1 to 63 more bits.
+template <class Words>
+void write_unpadded(const Planes& planes, Words whole, size_t bits, size_t count, char* out) {
+  const uint64_t* const first = planes[0];
+  const uint64_t* const last = planes[whole];
   uint64_t waiting = 0;
-  for (size_t i = 0, used = 0; i < count; ++i) {
-    waiting |= rows[i] << used;
+  for (size_t row = 0, used = 0; row < count; ++row) {
+    // Returns the bits for which the word that it writes has no room.
+    const auto put = [&](uint64_t word) {
+      waiting |= word << used;
+      std::memcpy(out, &waiting, sizeof waiting);
+      return word >> 1 >> (kWordBits - 1 - used);
+    };
+    for (size_t word = 0; word < whole; ++word, out += kWord) {
+      waiting = put((word == 0 ? first : planes[word])[row]);
+    }
+    const uint64_t rest = put(last[row]);
     used += bits;
-    std::memcpy(out, &waiting, sizeof waiting);
+    waiting = used >= kWordBits ? rest : waiting >> (used / 8 * 8);
     out += used / 8;
-    waiting >>= used / 8 * 8;
     used %= 8;
   }
+  std::memcpy(out, &waiting, sizeof waiting);
+}
+
+void write_unpadded(const Planes& planes, size_t row_bits, size_t count, char* out) {
+  const auto write = [&](auto whole) {
+    write_unpadded(planes, whole, row_bits % kWordBits, count, out);
+  };
+  if (row_bits < kWordBits) return write(std::integral_constant<size_t, 0>());
+  if (row_bits < 2 * kWordBits) return write(std::integral_constant<size_t, 1>());
+  write(row_bits / kWordBits);
 }
 
 }  // namespace
@@ -273,7 +295,8 @@ void NarrowWriter::add_constant(uint64_t number, Unit unit) {
 }
 
 void NarrowWriter::append(Bytes& out) {
-  const bool is_unpadded = bits_ <= kMostUnalignedBits && bits_ % 8 != 0;
+  const auto is_wide = [](const Lane& lane) { return lane.bits > kMostUnalignedBits; };
+  const bool is_unpadded = bits_ % 8 != 0 && std::ranges::none_of(lanes_, is_wide);
   const size_t width = (bits_ + 7) / 8;
   const size_t bytes = is_unpadded ? (rows_ * bits_ + 7) / 8 : rows_ * width;
   char* rows = renew(out_, (1 + lanes_.size()) * kMostLaneBytes + bytes + kSlack);
@@ -281,7 +304,7 @@ void NarrowWriter::append(Bytes& out) {
   for (const Lane& lane : lanes_) {
     rows = describe(lane, rows);
   }
-  if (is_unpadded) write_unpadded(planes_[0], rows_, bits_, rows);
+  if (is_unpadded) write_unpadded(planes_, bits_, rows_, rows);
   // A row's last word spills into the next row, so those words go first.
   for (size_t word = is_unpadded ? 0 : (width + kWord - 1) / kWord; word-- > 0;) {
     const uint64_t* const plane = planes_[word];

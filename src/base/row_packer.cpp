@@ -20,6 +20,7 @@ constexpr size_t kMostFewBytes = 512;
 constexpr size_t kShortBytes = 40;
 constexpr size_t kRowsPerRepeat = 8;
 constexpr uint32_t kChunksBetweenTrials = 15;
+constexpr size_t kTextsAhead = 6;
 // These bound what slow columns hold.
 constexpr uint64_t kMostListedRows = 256 << 10;
 constexpr uint64_t kMostListedBytes = 3 << 20;
@@ -303,6 +304,8 @@ void DealingPacker::deal_step(size_t first, std::span<const uint32_t> hands) {
       if (own.size() == own.capacity()) [[unlikely]]
         grow(own);
       own.push_back(entries[code]);
+      // Stores that miss the cache would otherwise wait one after another.
+      __builtin_prefetch(&own.back() + kTextsAhead, 1);
     }
   }
 }

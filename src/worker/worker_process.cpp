@@ -62,6 +62,7 @@ class PieceRuns final : public RunWriter {
 // A hot key's rows may be gigabytes. In one message they would be in the node three times over
 // before it could spill them.
 void send_in_parts(Pipe& node, std::vector<RunRows> runs) {
+  Bytes message;
   for (uint32_t index = 0; index < runs.size(); ++index) {
     std::vector<PackedRows>& batches = runs[index].batches;
     auto next = batches.begin();
@@ -70,7 +71,9 @@ void send_in_parts(Pipe& node, std::vector<RunRows> runs) {
       for (size_t bytes = 0; next != batches.end() && bytes < kRunPartBytes; ++next) {
         bytes += part.rows.batches.emplace_back(std::move(*next)).bytes.size();
       }
-      node.send_now(encode(FromWorker(std::move(part))));
+      message.clear();
+      Encoder{message}(FromWorker(std::move(part)));
+      node.send_now(message);
       note_progress();
     } while (next != batches.end());
   }
