@@ -135,6 +135,13 @@ std::vector<size_t> Chain::broken_seams() {
 std::vector<CarrySample> Chain::samples_of(const Link& link) const {
   const auto earlier = earlier_.find(link.interval.begin);
   auto samples = earlier == earlier_.end() ? std::vector<CarrySample>() : earlier->second;
+  // A run from before some part was set, as in `if last is None`, says little of the others either.
+  const auto is_as_set = [](const Value& then, const Value& now) {
+    return then.kind() != Kind::kNone || now.kind() == Kind::kNone;
+  };
+  for (CarrySample& sample : samples) {
+    if (!std::ranges::equal(sample.in.items(), link.carry_in, is_as_set)) sample.in = {};
+  }
   samples.push_back({Value::tuple(link.carry_in), Value::tuple(link.carry_out)});
   return samples;
 }

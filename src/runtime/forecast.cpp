@@ -220,13 +220,22 @@ Value Forecaster::forecast(Samples samples, const Value& in, uint64_t place,
   const auto shown = moduli_.find(place);
   const int64_t modulus =
       shown != moduli_.end() && shown->second.size() == 1 ? *shown->second.begin() : 0;
-  std::optional<size_t> best;
-  for (size_t rule = 0; rule < kRules; ++rule) {
-    if ((!best || votes[rule] > votes[*best]) && fits(static_cast<Rule>(rule), usable, modulus))
-      best = rule;
-  }
+  const auto best_for = [&](Samples runs) {
+    std::optional<size_t> best;
+    for (size_t rule = 0; rule < kRules; ++rule) {
+      if ((!best || votes[rule] > votes[*best]) && fits(static_cast<Rule>(rule), runs, modulus))
+        best = rule;
+    }
+    return best;
+  };
+  Samples runs = usable;
+  std::optional<size_t> best = best_for(runs);
   explained = explained && (best || started(samples).size() == 1);
-  const Value guess = best ? apply(static_cast<Rule>(*best), usable, in, modulus) : out;
+  // The earlier runs may have had another part of the carry wrong, which this one depends on. A
+  // float may only be slow to forget.
+  while (!best && runs.size() > 1 && out.kind() != Kind::kFloat)
+    best = best_for(runs = runs.subspan(1));
+  const Value guess = best ? apply(static_cast<Rule>(*best), runs, in, modulus) : out;
   return guess.kind() == out.kind() ? guess : out;
 }
 

@@ -89,6 +89,20 @@ def test_a_hot_key_takes_few_steps_wherever_its_records_pass(name, when):
     assert steps_of(BY_KEY[name].replace("WHEN", when), threshold=2000) <= 10
 
 
+@pytest.mark.parametrize("marks", ["t.shop == 7", "t.shop < 40"])
+def test_a_count_that_depends_on_the_last_marked_record_is_forecast(marks):
+    body = f"""
+        for k, rows in groupby(txns, lambda t: t.k):
+            last, count = None, 0
+            for t in rows:
+                if {marks}:
+                    last = t
+                elif last is not None and t.x > last.x:
+                    count += 1
+            out.append(count)"""
+    assert steps_of(body, threshold=10_000, piece_records=1000) <= 10
+
+
 ACROSS_KEYS = """
         last, rises = None, 0
         for t in txns:
