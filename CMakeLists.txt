@@ -16,7 +16,6 @@ foreach(folder IN LISTS CHUNKWISE_FOLDERS)
 endforeach()
 
 # What those upward includes need from the linker.
-target_link_libraries(cw_analysis INTERFACE $<LINK_ONLY:cw_plan>)
 target_link_libraries(cw_frontend INTERFACE $<LINK_ONLY:cw_driver>)
 
 file(GLOB extra_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt)

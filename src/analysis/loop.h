@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "analysis/index_set.h"
-#include "plan/plan.h"
+#include "analysis/lowered_loop.h"
 
 namespace chunkwise::analysis {
 

@@ -152,4 +152,16 @@ struct LoweredLoop {
   std::optional<Fusion> fusion;  // Likewise, a pass that stops is of no use.
 };
 
+// A line of `explain`.
+struct Remark {
+  SourceLine line;
+  std::string text;
+};
+
+// The source is joined with these columns of a held variable, at its leading key.
+struct SideUse {
+  VariableIndex variable = 0;
+  std::vector<ColumnIndex> columns;
+};
+
 }  // namespace chunkwise

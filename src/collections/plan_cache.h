@@ -6,6 +6,7 @@
 #pragma once
 
 #include "plan/lazy/results.h"
+#include "plan/plan.h"
 
 namespace chunkwise {
 

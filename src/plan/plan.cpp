@@ -17,7 +17,6 @@
 #include "plan/route/local_keys.h"
 #include "plan/route/prefetch.h"
 #include "plan/route/routes.h"
-#include "plan/route/sides.h"
 #include "plan/route/stages.h"
 #include "plan/write/assemble.h"
 #include "plan/write/lengths.h"
@@ -28,6 +27,7 @@
 #include "transform/normalize/package_numbers.h"
 #include "transform/normalize/settled.h"
 #include "transform/normalize/simplify.h"
+#include "transform/sides.h"
 #include "transform/specialise/settings.h"
 #include "transform/specialise/specialise.h"
 

@@ -24,12 +24,6 @@ struct Condition {
   FunctionIndex value = 0;
 };
 
-// A line of `explain`.
-struct Remark {
-  SourceLine line;
-  std::string text;
-};
-
 // Sinks whose handlers share their variables with no others. Their calls can be replayed by
 // themselves, and so in the cluster (plan/route/routes.h).
 struct Log {
@@ -46,12 +40,6 @@ struct Log {
   bool grows_steadily = false;
   bool has_call_per_row = false;  // it keeps at least one for each.
   Leaders leaders;                // Of its one sink, unless the pass stops.
-};
-
-// The source is joined with these columns of a held variable, at its leading key.
-struct SideUse {
-  VariableIndex variable = 0;
-  std::vector<ColumnIndex> columns;
 };
 
 struct Plan;

@@ -1,7 +1,7 @@
 #include "transform/survey.h"
 
-#include "plan/route/sides.h"
 #include "transform/normalize/simplify.h"
+#include "transform/sides.h"
 #include "transform/specialise/specialise.h"
 
 namespace chunkwise::analysis {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "plan/route/logs.h"
 #include "program/compare.h"
 #include "program/packing.h"
 #include "program/sort_key.h"

@@ -161,4 +161,9 @@ class Heap {
   bool changed_ = false;
 };
 
+// It only steers plans and guesses, so it may leave out what lies very deep.
+Type type_from(const Heap& heap, const Abstract& value, int depth = 0);
+// Whether that type leaves out no object of the value.
+bool has_type(const Heap& heap, const Abstract& value);
+
 }  // namespace chunkwise::analysis

@@ -9,9 +9,9 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/text_of.h"
 #include "frontend/uses/liveness.h"
-#include "plan/route/sides.h"
 #include "program/operations.h"
 #include "transform/normalize/normalize.h"
+#include "transform/sides.h"
 #include "transform/survey.h"
 
 namespace chunkwise {

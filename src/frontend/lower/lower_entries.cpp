@@ -4,8 +4,8 @@
 #include "analysis/edit.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/remote/stand_in.h"
-#include "plan/route/sides.h"
 #include "program/operations.h"
+#include "transform/sides.h"
 
 namespace chunkwise {
 namespace {

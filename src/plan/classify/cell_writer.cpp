@@ -58,39 +58,6 @@ bool can_regroup(const Value& container, size_t position, std::span<const Class>
   return true;
 }
 
-bool is_set(const Value& container) {
-  return container.kind() == Kind::kSet;
-}
-
-std::span<const Value> entries_of(const Value& container) {
-  const auto items = container.items();
-  return container.kind() == Kind::kDefaultDict ? items.first(items.size() - 1) : items;
-}
-
-Value emptied(const Value& container) {
-  const auto factory = container.items().subspan(entries_of(container).size());
-  return Value::of_items(container.kind(), {factory.begin(), factory.end()});
-}
-
-bool holds_mutable(const Value& value) {
-  const Kinds mutables = kDicts | kinds_of(Kind::kList, Kind::kSet, Kind::kDeque, Kind::kObject);
-  return std::ranges::any_of(value.items(), [&](const Value& item) {
-    return (kinds_of(item.kind()) & mutables) != 0 || holds_mutable(item);
-  });
-}
-
-Register make_default(const Value& factory, VariableIndex holder, Builder& out) {
-  if (factory.kind() == Kind::kLibrary) return out.call(std::string(factory.text()), {});
-  if (factory.kind() == Kind::kFunction && factory.items().empty()) {
-    return out.value({.op = Op::kCallFunction, .index = static_cast<uint32_t>(factory.number())});
-  }
-  return out.value({.op = Op::kCall, .arguments = {out.load(holder)}});
-}
-
-void raise_key_error(Register key, Builder& out) {
-  out.effect({.op = Op::kRaise, .arguments = {out.call("builtins.KeyError", {key})}});
-}
-
 CellWriter::CellWriter(Loop& loop, Cell& cell)
     : loop_(loop), cell_(cell), entry_(loop.facts[cell.container].value) {
   const std::string name =

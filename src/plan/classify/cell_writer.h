@@ -1,22 +1,12 @@
 // Writes the code that stands for a keyed container in a piece: see keyed.h.
 #pragma once
 
-#include "transform/normalize/normalize.h"
+#include "transform/containers.h"
 
 namespace chunkwise::analysis {
 
 // Whether the entries can be parted by the item at `position` in those keys that are tuples.
 bool can_regroup(const Value& container, size_t position, std::span<const Class> classes);
-bool is_set(const Value& container);
-// Without a defaultdict's factory.
-std::span<const Value> entries_of(const Value& container);
-Value emptied(const Value& container);
-bool holds_mutable(const Value& value);
-
-// Calls a defaultdict's factory, which the variable `holder` has.
-Register make_default(const Value& factory, VariableIndex holder, Builder& out);
-void raise_key_error(Register key, Builder& out);
-
 class CellWriter {
  public:
   // Adds the cell's variables, and its sink if the container is used after the loop.

@@ -4,27 +4,10 @@
 #include <map>
 
 #include "plan/classify/cell_writer.h"
-#include "plan/classify/nested_cells.h"
 #include "program/operations.h"
+#include "transform/nested_cells.h"
 
 namespace chunkwise::analysis {
-
-bool has_plain_leading_key(const Loop& loop) {
-  const ColumnType type = loop.program.schema.columns[loop.program.schema.key[0]].type;
-  return type != ColumnType::kFloat && type != ColumnType::kDecimal;
-}
-
-IndexSet leading_key_registers(const Loop& loop) {
-  const ColumnIndex leading = loop.program.schema.key[0];
-  IndexSet registers;
-  if (!has_plain_leading_key(loop)) return registers;
-  for (const Instruction* definition : sole_definitions(loop.body())) {
-    if (definition != nullptr && definition->op == Op::kField && definition->index == leading) {
-      registers.insert(definition->result);
-    }
-  }
-  return registers;
-}
 
 std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, VariableIndex variable,
                               const IndexSet& keys) {

@@ -3,16 +3,9 @@
 // and loaded afresh whenever the key changes.
 #pragma once
 
-#include "analysis/edit.h"
-#include "analysis/infer/inference.h"
+#include "transform/containers.h"
 
 namespace chunkwise::analysis {
-
-// Whether equal values of the leading key are identical, as floats and decimals need not be.
-bool has_plain_leading_key(const Loop& loop);
-
-// The registers that always hold the record's leading key.
-IndexSet leading_key_registers(const Loop& loop);
 
 // None unless the variable is a dict or set that is keyed in this way, by the registers `keys`.
 std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, VariableIndex variable,

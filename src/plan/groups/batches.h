@@ -5,6 +5,7 @@
 #pragma once
 
 #include "analysis/loop.h"
+#include "plan/plan.h"
 
 namespace chunkwise::analysis {
 

@@ -7,8 +7,8 @@
 #include "plan/classify/sharing.h"
 #include "plan/groups/growth.h"
 #include "plan/route/logs.h"
-#include "plan/route/sides.h"
 #include "plan/write/assemble.h"
+#include "transform/sides.h"
 #include "transform/survey.h"
 
 namespace chunkwise {

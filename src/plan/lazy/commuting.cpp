@@ -5,8 +5,8 @@
 #include "plan/classify/cell_writer.h"
 #include "plan/lazy/results.h"
 #include "plan/route/logs.h"
-#include "plan/route/sides.h"
 #include "program/sort_key.h"
+#include "transform/sides.h"
 
 namespace chunkwise {
 namespace {

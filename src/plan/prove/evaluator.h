@@ -5,7 +5,7 @@
 #include <map>
 #include <span>
 
-#include "plan/prove/term.h"
+#include "analysis/term.h"
 
 namespace chunkwise::analysis {
 

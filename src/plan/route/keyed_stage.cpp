@@ -11,12 +11,12 @@
 #include "plan/groups/closing.h"
 #include "plan/groups/entries.h"
 #include "plan/groups/growth.h"
-#include "plan/route/sides.h"
 #include "plan/route/stages.h"
 #include "plan/route/unordered_folds.h"
 #include "plan/route/unread_columns.h"
 #include "plan/write/assemble.h"
 #include "transform/normalize/simplify.h"
+#include "transform/sides.h"
 
 namespace chunkwise::analysis {
 namespace {

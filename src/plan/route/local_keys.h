@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "analysis/loop.h"
+#include "plan/plan.h"
 #include "runtime/outputs.h"
 
 namespace chunkwise {

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "plan/plan.h"
 #include "plan/write/sinks.h"
 #include "transform/normalize/normalize.h"
 
@@ -34,11 +35,6 @@ struct Basis {
   std::function<Plan(const IndexSet&)> plan_unfolded;
   IndexSet unfolded;  // Those of a plan that was made so.
 };
-
-// It only steers plans and guesses, so it may leave out what lies very deep.
-Type type_from(const Heap& heap, const Abstract& value, int depth = 0);
-// Whether that type leaves out no object of the value.
-bool has_type(const Heap& heap, const Abstract& value);
 
 Arguments describe_arguments(const Loop& loop, const Inference& inference);
 

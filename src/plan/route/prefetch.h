@@ -4,6 +4,7 @@
 // loop then reads that dict, as a side, in the collection's place.
 #pragma once
 
+#include "plan/plan.h"
 #include "transform/normalize/normalize.h"
 
 namespace chunkwise::analysis {

@@ -4,9 +4,9 @@
 #include <algorithm>
 
 #include "plan/classify/cell_writer.h"
-#include "plan/route/sides.h"
 #include "plan/route/unread_columns.h"
 #include "plan/write/assemble.h"
+#include "transform/sides.h"
 
 namespace chunkwise {
 namespace analysis {

@@ -6,12 +6,12 @@
 
 #include "plan/groups/closing.h"
 #include "plan/groups/growth.h"
-#include "plan/route/sides.h"
 #include "plan/write/lengths.h"
 #include "program/operations.h"
 #include "program/set_order.h"
 #include "transform/normalize/normalize.h"
 #include "transform/normalize/simplify.h"
+#include "transform/sides.h"
 
 namespace chunkwise::analysis {
 namespace {

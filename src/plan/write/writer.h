@@ -5,7 +5,7 @@
 #include <map>
 
 #include "analysis/edit.h"
-#include "plan/prove/term.h"
+#include "analysis/term.h"
 
 namespace chunkwise::analysis {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "analysis/liveness.h"
-#include "plan/prove/term.h"
+#include "analysis/term.h"
 #include "program/operations.h"
 #include "transform/normalize/normalize.h"
 

@@ -7,10 +7,10 @@
 
 #include "analysis/infer/inferrer.h"
 #include "analysis/liveness.h"
-#include "plan/classify/nested_cells.h"
-#include "plan/route/sides.h"
 #include "program/compare.h"
+#include "transform/nested_cells.h"
 #include "transform/normalize/simplify.h"
+#include "transform/sides.h"
 
 namespace chunkwise::analysis {
 namespace {

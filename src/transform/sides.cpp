@@ -1,14 +1,13 @@
-#include "plan/route/sides.h"
+#include "transform/sides.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/scratch.h"
-#include "plan/classify/cell_writer.h"
-#include "plan/classify/keyed.h"
 #include "program/operations.h"
 #include "program/sort_key.h"
+#include "transform/containers.h"
 
 namespace chunkwise::analysis {
 namespace {

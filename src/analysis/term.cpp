@@ -1,4 +1,4 @@
-#include "plan/prove/term.h"
+#include "analysis/term.h"
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>

@@ -1,11 +1,10 @@
-#include "plan/classify/nested_cells.h"
+#include "transform/nested_cells.h"
 
 #include <algorithm>
 #include <map>
 
 #include "analysis/infer/inferrer.h"
-#include "plan/classify/cell_writer.h"
-#include "plan/classify/keyed.h"
+#include "transform/containers.h"
 
 namespace chunkwise::analysis {
 namespace {
