@@ -94,7 +94,6 @@ bool LoopRunner::take_asker(const Asker& asker) {
   if (!out_of_step_.empty()) throw ModelUnfaithful{out_of_step_};
   asker_ = identity;
   lessons_ = {};
-  cost_without_numbers_.reset();
   return true;
 }
 
@@ -185,24 +184,6 @@ std::optional<std::variant<LiveLoop, NotLowered>> LoopRunner::lower(const Nest& 
   return lowered;
 }
 
-bool LoopRunner::reconsiders_numbers(const LiveLoop* loop, const Plan* plan) {
-  const std::pair cost = plan == nullptr
-                             ? std::pair(Mode::kSequential, true)
-                             : std::pair(plan->mode, plan->mode == Mode::kSequential ||
-                                                         !why_it_stops(plan->program).empty());
-  if (cost_without_numbers_) {
-    return cost >= *cost_without_numbers_ && !std::exchange(lessons_.to_number, {}).empty();
-  }
-  if (loop == nullptr || loop->numberable.empty() || cost == std::pair(Mode::kParallel, false) ||
-      sweep_ != nullptr)
-    return false;
-  cost_without_numbers_ = cost;
-  for (PyObject* const object : loop->numberable) {
-    lessons_.to_number.push_back(py::reinterpret_borrow<py::object>(object));
-  }
-  return true;
-}
-
 bool LoopRunner::suits(const Plan& plan) const {
   if (sweep_ != nullptr) return plan.mode <= (reads_records() ? Mode::kPartly : Mode::kParallel);
   return order_ == SourceOrder::kSorted || (plan.mode == Mode::kParallel && !source_->write_back);
@@ -215,7 +196,7 @@ LoopRunner::Attempt LoopRunner::attempt(const Nest& nest, const KeySet& keys,
     return unlowered(nest, "it uses all of what it loops over");
   }
   auto lowered = lower(nest, strategy);
-  if ((!lowered || lowered->index() != 0) && reconsiders_numbers(nullptr, nullptr))
+  if ((!lowered || lowered->index() != 0) && lessons_.reconsider(Mode::kSequential, true))
     return LowerAgain();
   if (!lowered) return Unsuited();
   if (const auto* failure = std::get_if<NotLowered>(&*lowered)) {
@@ -239,7 +220,7 @@ LoopRunner::Attempt LoopRunner::attempt(const Nest& nest, const KeySet& keys,
   const auto planned =
       plan_for(loop, held.obstacle(), strategy.carrying.value_or(Carrying::kBounded));
   const Plan& plan = *planned;
-  if (reconsiders_numbers(&loop, &plan)) return LowerAgain();
+  if (lessons_.reconsider(plan.mode, !why_it_stops(plan.program).empty())) return LowerAgain();
   if (!suits(plan)) return Unsuited();
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
     return PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};

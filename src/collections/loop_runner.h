@@ -69,8 +69,6 @@ class LoopRunner {
   // None if it cannot be a sweep.
   std::optional<std::variant<LiveLoop, NotLowered>> lower(const Nest& nest,
                                                           const Strategy& strategy);
-  // Whether the loop is to be lowered again, with its objects numbered or as they were.
-  bool reconsiders_numbers(const LiveLoop* loop, const Plan* plan);
   bool suits(const Plan& plan) const;
   Attempt carry_out(const Nest& nest, const Plan& plan, const Strategy& strategy,
                     const KeySet& keys, LiveLoop& loop, HeldLoop& held);
@@ -87,7 +85,6 @@ class LoopRunner {
   int passes_ = 0;
   bool closes_groups_ = true;
   Lessons lessons_;
-  std::optional<std::pair<Mode, bool>> cost_without_numbers_;  // Once they have been tried.
   SourceOrder order_ = SourceOrder::kSorted;
   uint64_t read_in_order_ = 0;
   std::string too_many_stops_ = "the loop is left and entered again too often";

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/objects.h"
 #include "cpython/packages.h"
 #include "frontend/hooks/models.h"
 #include "frontend/place.h"
@@ -13,11 +14,10 @@
 namespace chunkwise {
 namespace {
 
-bool derives_from(py::handle type, std::string_view library_class) {
-  for (py::handle base : type.attr("__mro__")) {
-    if (!is_job_class(base) && library_name(base) == library_class) return true;
-  }
-  return false;
+bool derives_from(py::handle type, py::handle base) {
+  return PyType_Check(type.ptr()) &&
+         PyType_IsSubtype(reinterpret_cast<PyTypeObject*>(type.ptr()),
+                          reinterpret_cast<PyTypeObject*>(base.ptr())) != 0;
 }
 
 // The module and qualified name that a function was written with. Empty for anything else.
@@ -341,7 +341,8 @@ bool is_special(std::string_view name) {
 }
 
 bool is_flags(py::handle type) {
-  return derives_from(type, "enum.Flag");
+  static const py::handle kFlag = for_ever(library_object("enum.Flag"));
+  return derives_from(type, kFlag);
 }
 
 bool is_hook(std::string_view name) {
@@ -420,8 +421,10 @@ bool has_member_attribute(py::handle type, const std::string& name) {
 ClassKind kind_of_class(py::handle type) {
   if (PyExceptionClass_Check(type.ptr())) return ClassKind::kException;
   if (second_table_of(type) != nullptr) return ClassKind::kSecondRecord;
-  if (derives_from(type, "enum.Enum")) return ClassKind::kEnum;
-  if (derives_from(type, "builtins.tuple") && py::hasattr(type, "_fields")) {
+  static const py::handle kEnum = for_ever(library_object("enum.Enum"));
+  if (derives_from(type, kEnum)) return ClassKind::kEnum;
+  if (derives_from(type, reinterpret_cast<PyObject*>(&PyTuple_Type)) &&
+      py::hasattr(type, "_fields")) {
     return ClassKind::kNamedTuple;
   }
   return py::hasattr(type, "__dataclass_fields__") ? ClassKind::kDataclass : ClassKind::kPlain;

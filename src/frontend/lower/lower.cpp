@@ -249,7 +249,7 @@ std::optional<LiveLoop> Lowerer::run() {
   change_copies(result_.lowered);
   refuse_trapped_orders(result_.lowered);
   check_outputs();
-  if (assumptions_.to_number.empty()) find_numberable();
+  if (assumptions_.to_number.empty()) find_numberable(*flow);
 
   if (rest_ == nullptr) read_settings_directly();
   if (rest_ != nullptr || assumptions_.keeps_lazy) use_plain_twins(result_);  // Not for guards.
@@ -561,11 +561,12 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
   }
   current_run().may_hold_copies = true;
   const bool closes_groups = last_group == LastGroup::kClosed && !(entries && entries->write_back);
-  const Assumptions* const earlier = lessons != nullptr ? lessons->assumptions().get() : nullptr;
+  const Assumptions* const earlier =
+      lessons != nullptr ? lessons->ways[lessons->numbers].assumptions.get() : nullptr;
   const bool goes_on = earlier != nullptr && earlier->closes_groups == closes_groups;
   Assumptions assumptions = goes_on ? *earlier : Assumptions{.closes_groups = closes_groups};
   assumptions.keeps_lazy = rest == nullptr && !may_yield;
-  if (lessons != nullptr) assumptions.to_number = lessons->to_number;
+  if (lessons != nullptr && lessons->numbers) assumptions.to_number = lessons->to_number;
   for (const NestedLoop& level : nest) {
     assumptions.closed_over.merge(Place::closed_over_in(level.frame));
   }
@@ -575,7 +576,9 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
         if (lessons != nullptr && attempt >= kManyAttempts) {
           // A place would count as a holder of its cell or object.
           assumptions.assigned = assumptions.closed_over = {};
-          lessons->assumptions() = std::make_shared<Assumptions>(std::move(assumptions));
+          assumptions.not_plain.clear();
+          lessons->ways[lessons->numbers].assumptions =
+              std::make_shared<Assumptions>(std::move(assumptions));
         }
         return std::move(*loop);
       }
@@ -630,6 +633,17 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
                                               const RecordClass& records,
                                               const std::optional<EntrySource>& entries,
                                               LastGroup last_group, Lessons* lessons) {
+  if (lessons == nullptr) return lower(nest, source, records, entries, nullptr, last_group);
+  lessons->numberable.clear();
+  {
+    auto lowered = lower(nest, source, records, entries, nullptr, last_group, lessons);
+    const auto* const loop = std::get_if<LiveLoop>(&lowered);
+    if (loop == nullptr || !lessons->to_number.empty()) return lowered;
+    lessons->numberable = loop->numberable;
+    if (!loop->wants_numbers) return lowered;
+  }
+  // To find that the copies have no good plan can take a second.
+  lessons->take_numbers();
   return lower(nest, source, records, entries, nullptr, last_group, lessons);
 }
 

@@ -1,6 +1,7 @@
 // From a nest of live loops to the IR: the front end's main entry.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -37,8 +38,10 @@ struct LiveLoop {
   // The nest's variables that a living function or generator holds. Scope::escaping goes by the
   // names of the functions that those are given to, and so may miss some.
   std::set<Place> closed_over;
-  // The objects that another lowering could give numbers, and whether this one has (numbering.cpp).
+  // The objects that another lowering could give numbers, whether that seems better, and whether
+  // this one has (numbering.cpp).
   std::vector<PyObject*> numberable;
+  bool wants_numbers = false;
   bool has_numbers = false;
   Writes writes;
   Births births;
@@ -105,12 +108,21 @@ struct Assumptions;
 
 // What one lowering of a loop tells the next.
 struct Lessons {
-  std::vector<py::object> to_number;  // Of LiveLoop::numberable.
-  // Where the attempts ended, if they were many. Each is checked again, or only gives something up.
-  std::shared_ptr<const Assumptions> plain;
-  std::shared_ptr<const Assumptions> numbered;
+  // To be told of each lowering's plan. True if the loop is to be lowered again, the other way.
+  bool reconsider(Mode mode, bool stops);
+  void take_numbers();
 
-  auto& assumptions() { return to_number.empty() ? plain : numbered; }
+  // With its objects as copies, or numbered.
+  struct Way {
+    std::optional<std::pair<Mode, bool>> cost;
+    // Where the attempts ended, if they were many. Each is checked again, or only gives something
+    // up.
+    std::shared_ptr<const Assumptions> assumptions;
+  };
+  std::array<Way, 2> ways;
+  bool numbers = false;               // Which of them is next.
+  std::vector<py::object> to_number;  // Once they have been tried.
+  std::vector<PyObject*> numberable;  // Until then, and until the job goes on.
 };
 
 // Runs none of the job's code and changes none of its objects.

@@ -175,6 +175,12 @@ Operand Lowerer::make_object(const py::object& type, std::vector<std::string> na
                      type);
 }
 
+const std::string& Lowerer::why_class_not_plain(py::handle type) const {
+  auto& known = assumptions_.not_plain;
+  if (!known.contains(type.ptr())) known.emplace(type.ptr(), why_not_plain(type, source_));
+  return known.at(type.ptr());
+}
+
 uint32_t Lowerer::class_index(py::handle type) {
   std::vector<py::object>& known = result_.definitions.classes;
   const auto position = [&] {
@@ -189,7 +195,7 @@ uint32_t Lowerer::class_index(py::handle type) {
     return position();
   }
   if (!is_job_class(type)) throw NotPlainData("a " + name_for_people(type));
-  if (const std::string why = why_not_plain(type, source_); !why.empty()) throw NotPlainData(why);
+  if (const std::string why = why_class_not_plain(type); !why.empty()) throw NotPlainData(why);
   Class outline = outline_of(type);
   for (py::handle base : type.attr("__bases__")) {
     if (is_job_class(base)) {

@@ -258,7 +258,7 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
       return {.form = Form::kInstance, .object = object, .place = place, .names = {name}};
     }
     if (is_job_class(py::type::handle_of(object)) &&
-        why_not_plain(py::type::handle_of(object), source_).empty()) {
+        why_class_not_plain(py::type::handle_of(object)).empty()) {
       type = py::type::of(object);
     }
   }

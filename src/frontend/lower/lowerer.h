@@ -31,8 +31,9 @@ struct Assumptions {
   std::set<PyObject*> asked;     // Classes whose special methods may run without being inlined.
   std::set<PyObject*> cached;    // Functions that their caches might make give other results.
   std::set<PyObject*> uncopied;  // Containers for which a plain copy will not do (containers.h).
-  std::map<PyObject*, py::object> flags;  // By class: all its combinations, by their bits.
-  bool raises_own = false;                // One of the job's exceptions may be really raised.
+  std::map<PyObject*, py::object> flags;       // By class: all its combinations, by their bits.
+  std::map<PyObject*, std::string> not_plain;  // Answers of why_not_plain, which is slow.
+  bool raises_own = false;                     // One of the job's exceptions may be really raised.
   // Where the inference knows little, any operand may be any object, and inlining would not end.
   bool dispatches_operators = true;
   Names set_unseen;            // Attributes that are assigned by code that is not inlined.
@@ -255,9 +256,10 @@ class Lowerer {
   void check_copies();
 
   // numbering.cpp
+  const std::string& why_class_not_plain(py::handle type) const;
   bool may_explode(py::handle instance) const;
   void note_functions_in(const Value& value);
-  void find_numberable();
+  void find_numberable(ClassFlow& flow);
   void give_numbers();
   bool has_number(py::handle object) const;
   Operand for_each_numbered(const Operand& value, const Typed& use, const Typed& otherwise);

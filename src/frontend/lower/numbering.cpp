@@ -43,12 +43,29 @@ bool answers_like_member(py::handle object, std::string_view methods) {
 
 }  // namespace
 
+bool Lessons::reconsider(Mode mode, bool stops) {
+  const std::pair cost(mode, stops || mode == Mode::kSequential);
+  ways[numbers].cost = cost;
+  if (cost == std::pair(Mode::kParallel, false) || (to_number.empty() && numberable.empty()))
+    return false;
+  const auto& other = ways[!numbers].cost;
+  if (other && (numbers ? cost < *other : cost <= *other)) return false;
+  numbers ? void(numbers = false) : take_numbers();
+  return true;
+}
+
+void Lessons::take_numbers() {
+  numbers = true;
+  for (PyObject* const object : std::exchange(numberable, {})) {
+    to_number.push_back(py::reinterpret_borrow<py::object>(object));
+  }
+}
+
 bool Lowerer::may_explode(py::handle instance) const {
   const py::handle type = py::type::handle_of(instance);
   const ClassKind kind = kind_of_class(type);
   return (kind == ClassKind::kPlain || kind == ClassKind::kDataclass) &&
-         !shares_attributes(instance) &&
-         (!is_job_class(type) || why_not_plain(type, source_).empty());
+         !shares_attributes(instance) && (!is_job_class(type) || why_class_not_plain(type).empty());
 }
 
 // But for factories, which CPython calls.
@@ -63,7 +80,7 @@ void Lowerer::note_functions_in(const Value& value) {
   }
 }
 
-void Lowerer::find_numberable() {
+void Lowerer::find_numberable(ClassFlow& flow) {
   std::set<PyObject*> made;  // Classes, whose instances at the entry are like any others.
   for (const Function& function : program_.functions) {
     for_each_instruction(function.body, [&](const Instruction& step) {
@@ -89,6 +106,11 @@ void Lowerer::find_numberable() {
       }
     }
     add(instances);
+    const auto was_passed = [&](PyObject* object) {
+      return assumptions_.whole.contains(object) && std::ranges::count(found, object) > 0;
+    };
+    result_.wants_numbers |=
+        std::ranges::any_of(instances, was_passed) && flow.survey().changes_object_in(index);
   }
   add(passed_functions_);
 }
