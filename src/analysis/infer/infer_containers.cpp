@@ -81,9 +81,6 @@ std::optional<Abstract> Inferrer::construct(const Name& name, const Call& call) 
     heap_.put(id, nullptr, heap_.iterated(call.at(0)));
     heap_[id].derived = true;
     take_layout(id, call.at(0));
-    // A frozenset of a frozenset is that one.
-    if ((heap_.object_kinds(call.at(0).objects) & kinds_of(kind) & kinds_of(Kind::kFrozenSet)) != 0)
-      heap_.mark(heap_[id].layout_lost);
     for (const uint32_t source : call.at(0).objects) {
       if (!heap_[source].is(kSets)) in_order({0, {source}});
     }

@@ -174,6 +174,7 @@ template <Tag kTag>
 Cell make(const Call& call) {
   if (!call.takes(0, 1)) return kDeclined;
   if (call.size() == 0) return call.machine.heap().table(kTag);
+  if (kTag == Tag::kFrozenSet && call[0].tag == kTag) return call[0];
   return set_from(call.machine, kTag, call[0], shows_order(call));
 }
 
@@ -192,7 +193,8 @@ Cell remove_member(const Call& call) {
 
 Cell copy(const Call& call) {
   if (!call.takes(1) || !is(call[0], kSets)) return kDeclined;
-  return set_from(call.machine, call[0].tag, call[0], shows_order(call));
+  if (call[0].tag == Tag::kFrozenSet) return call[0];
+  return set_from(call.machine, Tag::kSet, call[0], shows_order(call));
 }
 
 constexpr BuiltinEntry kBuiltins[] = {
