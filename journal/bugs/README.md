@@ -780,6 +780,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 - wrong-1340: [An inline `pairwise` took its first item too early](wrong-1340-pairwise-took-an-item-too-early.md)
 - wrong-1680: [An entry did not get an attribute that its class has a default for](wrong-1680-an-attribute-stayed-with-its-class.md)
+- wrong-1682: [A copy of a frozenset had another order](wrong-1682-a-copy-of-a-frozenset.md)
 - hang-1681: [Long numbers that were near one another shared a hash](hang-1681-long-numbers-shared-a-hash.md)
 - wrong-1501: [A `zip` that had ended took no more from its first side](wrong-1501-an-ended-zip-took-no-more.md)
 - wrong-9: [A later `submit` saw an older snapshot](wrong-9-a-later-submit-sees-an-older-snapshot.md)
