@@ -92,4 +92,4 @@ The profile is flat again, and follows the bytes of a row. In order of the likel
 6. **A bucket of a few keys with folds** is still read twice, since folding loses its positions.
 
 Not tried: sending rows while the scan runs; a plain form against the packed one; one entry for all state at a key; ten times the records.
-`Source::places` and `rows/rename.h` have had no user since sieves went.
+[Narrow rows](narrow-rows.md) took up the first of these.
