@@ -2,7 +2,7 @@
 
 **Problem.** After [pieces dealt their own rows](dealing-in-pieces.md), jobs with large state still took 4.6 to 17 times as long as C++ written for each. The aim was twice that, plus 3 ns, by replacing the path that a row takes.
 
-**Outcome. The aim is missed again.** The rows' format, both dealers, the folding, a bucket's order and the staging of calls were replaced. The calls between nodes, and how a part reaches a worker, were not.
+**Outcome. The aim is missed again: these jobs gained 0 to 13%, and take 4 to 11 times the hand program's time.** The rows' format, both dealers, the folding, a bucket's order and the staging of calls were replaced. The calls between nodes, and how a part reaches a worker, were not.
 
 ## The budget
 
@@ -57,7 +57,7 @@ Those rows were padded to whole bytes, which took up to 8% more than before. Lea
 | design | bytes between nodes: `jumps`, `last_by_key`, `round_trips` | time |
 |---|---|---|
 | before: a column at a time, in blocks of 128 | 5.3, 5.9, 10.5 | |
-| lanes for each portion of 16,000 rows (the commit "Try narrow rows with lanes for each portion") | not measured | 3 to 13% less in five jobs and 5% more in one, in one run. The portion's arrays left the cache |
+| lanes for each portion of 16,000 rows (the commit "Try narrow rows with lanes for each portion") | not measured | 2 to 13% less in five jobs and 5% more in one, in one run. The portion's arrays left the cache |
 | lanes that last while rows fit, sent as dealt ("Try sending narrow rows as they were dealt") | 6.1, 7.5, 16.0 | writing took about 11 ns of the profile in place of 24, and the nodes lost as much. `round_trips` took 8% more |
 | **those, and tight lanes for each block of a bucket** (kept) | 5.3, 6.2, 11.0, with padding | as above |
 
@@ -74,7 +74,7 @@ In the profile of `jumps`, in ns a record. None was timed apart from end to end.
 | rows are read eight at a time, where the processor has VBMI. That includes reading them for their tight lanes | 7 | 3.5 |
 | one count of the high bits orders a bucket, in place of a hash table, a sort of its groups and a second count | 7.6 | 7.3 |
 | a hashed table's pile is one bucket, not two, so that its positions rise | 7.3 | 5 |
-| a part goes to shared memory block by block | 3.8 | about 1.7 |
+| a part goes to shared memory block by block, so it faults in no pages of the heap | 2.1 | none seen |
 
 ## Wrong guesses
 
@@ -95,7 +95,7 @@ For a row of 20 bytes, in `merchant_decline_bursts` before its columns were cut:
 1. **Stream a stage's buckets to its worker through the socket,** from the batches that the owner has. Shared pages cost the kernel about twice what a socket's hop does. Reusing them is no way out, since an earlier user's worker may still map them.
 2. **Let a batch share its message's memory, and send it with one gathering write.** Each hop copies a byte three or four times outside the kernel, and zeroes it once.
 3. **Stop indexing a sink whose groups hardly recur.** Opening groups is at least 42 ns of `common_point_of_purchase`, besides the probes. Its engine must be told that the calls become rows, since only then may a group repeat.
-4. **Keys by value are dealt twice** when runs' buckets do not nest well. In `round_trips` the nodes spend 112 ns on that, and 17 on a sample that reads whole batches. Why they did not nest was not found.
+4. **Texts by value are dealt twice.** In `round_trips` the nodes spend 112 ns on that, and 17 on a sample that reads whole batches. Probably its runs' buckets do not nest well.
 5. Computed texts are interned, and copied again into their column: 128 ns of the job with a text for its key.
 
 Not tried: sending rows while the scan runs, which saves waiting and no processor time; compiled code that writes narrow rows itself; keys of several words.
