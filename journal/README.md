@@ -77,6 +77,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 ## Files, backups and streams
 
+- [Backups that read less, at a tag, and with a key](backups-that-read-less.md)
 - [Reading files as people save them](messy-files.md)
 - [No value is changed, and no row left out, on a guess](no-guesses-in-loading.md)
 - [The loader's and the models' last guesses, reviewed](no-guesses-reviewed.md)

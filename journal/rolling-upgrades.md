@@ -43,4 +43,28 @@ which the feature's own test shows.
 `chunkwise-next` is the same objects and one file more. It defines the protocol numbers and the stamp, so the libraries' own are not linked, and wraps two pairs of `save` and `load` with the linker's `--wrap`.
 The product has no `#ifdef` for it. The test cannot show that a real next release keeps the rules; `bench/rolling.py --next` runs the same steps between any two programs.
 
+## What it costs
+
+`bench/rolling.py --accounts 20000`: 21 nodes in three zones on 8 cores, a million records, and eight clients. The machine's other cores were at a load of about 100, and each row is one run.
+No call failed in any, and every answer was right. The figures are the p99 while upgrading / rolling back, as multiples of the usual one; the target is 2.
+
+| | writes | gets | a scan | a regrouping | worst call |
+|---|---|---|---|---|---|
+| zone by zone, as first built | 2.2 / 2.3 | 2.6 / 1.2 | 2.5 / 3.1 | 9.9 / 9.3 | 2.1 s |
+| with the three changes below | 1.6 / 2.6 | 2.6 / 3.1 | 1.8 / 2.7 | 1.6 / 2.4 | 0.66 s |
+| and each zone on two cores of its own, as on machines | 1.1 / 1.7 | 3.2 / 2.6 | 1.4 / 1.4 | 1.5 / 1.8 | 0.52 s |
+| and gets keep off holders in maintenance | 1.5 / 1.0 | 1.6 / **2.5** | 1.0 / 1.6 | 1.3 / 1.5 | 0.49 s |
+| the same, node by node in random order, so with loans | 1.0 / 0.8 | 1.0 / 1.0 | 1.2 / 1.3 | 0.9 / 1.1 | 0.64 s |
+
+The regrouping has only about a hundred calls in a phase, so its p99 is its worst or nearly. The three changes were measured only together. The second row also has an operator's pauses, and a cluster that was warm before.
+
+- **A client stays with its node,** so all of them were pushed ahead of the roll into the last zone, and stopped with it. A node in maintenance now sends jobs on.
+- **A zygote takes 0.35 s of processor time,** and a node started it only when a job was waiting. One that starts in maintenance now does so at once. I first blamed the search for a checkpoint on another build, and then the relays;
+  the traces showed shares that had opened their replicas and had no piece yet.
+- **A stopping leader may hand over to a voter of its own zone,** which is stopping too. One run had writes stall for 0.7 s, which I took for that. It now chooses one that is not in maintenance.
+
+Gets miss the target in one phase, by 10 ms. Their clients still talk to nodes in maintenance, seven of which start at once on two cores here. Sending gets on as well is the next thing to try.
+
+246 jobs of the wide benchmark, a fifth of them on samples, gave the same answers through a crew of two nodes in seven, with 7,453 loans, as through the other five. What a borrowed record costs has not been measured by itself.
+
 The idle node's 1,700 `stat` calls a second had already gone with the use of inotify: I counted 34.

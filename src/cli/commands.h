@@ -157,6 +157,9 @@ struct BackupOptions {
   std::vector<uint64_t> numbers;    // Of backups.
   std::vector<std::string> owners;  // TABLE=USER.
   std::optional<uint64_t> keep;
+  std::optional<std::string> tag;
+  std::optional<std::string> new_name;  // Of the one table that is restored.
+  std::optional<std::string> key_file;
   bool full = false;
   bool through_client = false;
 };

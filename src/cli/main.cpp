@@ -444,6 +444,7 @@ class CommandLine {
                                std::function<void()> action) {
     CLI::App& command = add_client_command(name, help, std::move(action), parent);
     command.add_option("place", backup_.place, "A folder, or s3://BUCKET/PATH")->required();
+    command.add_option("--key-file", backup_.key_file, "The key that the place is encrypted with");
     if (parent != nullptr) return command;
     command.add_flag("--through-client", backup_.through_client,
                      "For a place that the nodes cannot reach");
@@ -455,11 +456,13 @@ class CommandLine {
         add_backup_command(nullptr, "backup", "Save every table and user, as of one snapshot",
                            [this] { back_up(target_, backup_); });
     add_list(saving, "--table", backup_.tables, "Only this table");
+    saving.add_option("--tag", backup_.tag, "At this tag's snapshot, and not the newest");
     saving.add_flag("--full", backup_.full, "Share no file with earlier backups");
     CLI::App& restoring =
         add_backup_command(nullptr, "restore", "Create the tables and users of a backup",
                            [this] { restore(target_, backup_); });
     add_list(restoring, "--table", backup_.tables, "Only this table, and no users");
+    restoring.add_option("--as", backup_.new_name, "Another name for that table");
     add_list(restoring, "--owner", backup_.owners,
              "TABLE=USER, whose share of the disks it counts toward; TABLE= for nobody's");
     restoring.add_option("--backup", backup_.numbers, "Its number; the newest unless given")

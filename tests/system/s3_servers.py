@@ -170,6 +170,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         page = keys[:3] if token else []
         xml = "".join(
             f"<Contents><Key>{escape(key)}</Key><Size>{len(objects[key])}</Size>"
+            f"<ETag>{escape(etag(objects[key]))}</ETag>"
             f"<StorageClass>{archived.get(key, self.server.storage)}</StorageClass></Contents>"
             for key in page
         )

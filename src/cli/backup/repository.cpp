@@ -1,5 +1,6 @@
 #include "cli/backup/repository.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/utsname.h>
@@ -10,11 +11,15 @@
 #include "base/checksum.h"
 #include "cli/backup/workers.h"
 #include "io/posix.h"
+#include "server/backup/encrypted_store.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr int kFormat = 2;
+// So that no earlier release adds plain files, or takes the others for damaged ones.
+constexpr int kEncryptedFormat = 3;
+constexpr size_t kLeastKeyBytes = 32;
 // It shows that the place has a finished backup, and tells earlier releases the format. It is a
 // spare copy of the catalog.
 constexpr const char* kMarkFile = "backup.json";
@@ -58,7 +63,7 @@ bool lacks_room_for_catalog(const BackupPlace& folder) {
 }
 
 Bytes seal(const Json& contents) {
-  return to_text({{"format", kFormat},
+  return to_text({{"format", contents.contains("key_name") ? kEncryptedFormat : kFormat},
                   {"checksum", checksum_text(checksum(to_text(contents)))},
                   {"contents", contents}});
 }
@@ -66,12 +71,13 @@ Bytes seal(const Json& contents) {
 Json unseal(const Bytes& text, const std::string& path, int format) {
   auto sealed = capture([&] { return parse_json(text); });
   const bool readable = sealed.ok() && sealed->is_object();
+  if (readable && (*sealed)["format"] == kEncryptedFormat) (*sealed)["format"] = kFormat;
   if (readable && (*sealed)["format"] != format) {
     if ((*sealed)["format"] == kFormat) {
       throw Error(ErrorCode::kInvalidInput, "the {} beside {} is missing", kCatalogFile, path);
     }
     throw Error(ErrorCode::kInvalidInput, "the backup has format {}, and this build reads up to {}",
-                to_text((*sealed)["format"]), kFormat);
+                to_text((*sealed)["format"]), kEncryptedFormat);
   }
   if (readable &&
       (*sealed)["checksum"] == checksum_text(checksum(to_text((*sealed)["contents"])))) {
@@ -81,10 +87,15 @@ Json unseal(const Bytes& text, const std::string& path, int format) {
 }
 
 Json describe(const CatalogEntry& entry) {
-  return {{"number", entry.number},     {"time", entry.time},
-          {"snapshot", entry.snapshot}, {"has_all_tables", entry.has_all_tables},
-          {"records", entry.records},   {"added_bytes", entry.added_bytes},
-          {"listing", entry.listing},   {"tables_digest", entry.tables_digest}};
+  return {{"number", entry.number},
+          {"time", entry.time},
+          {"snapshot", entry.snapshot},
+          {"has_all_tables", entry.has_all_tables},
+          {"records", entry.records},
+          {"added_bytes", entry.added_bytes},
+          {"listing", entry.listing},
+          {"tables_digest", entry.tables_digest},
+          {"tag", entry.tag}};
 }
 
 CatalogEntry parse_entry(const Json& json) {
@@ -95,7 +106,8 @@ CatalogEntry parse_entry(const Json& json) {
           json.at("records"),
           json.at("added_bytes"),
           json.at("listing").get<BackupFile>(),
-          json.value("tables_digest", "")};
+          json.value("tables_digest", ""),
+          json.value("tag", "")};
 }
 
 Bytes encode_catalog(const BackupCatalog& catalog) {
@@ -103,11 +115,13 @@ Bytes encode_catalog(const BackupCatalog& catalog) {
   for (const CatalogEntry& entry : catalog.backups) {
     backups.push_back(describe(entry));
   }
-  return seal({{"backups", backups},
-               {"unfinished", catalog.unfinished ? describe(*catalog.unfinished) : Json()},
-               {"next_number", catalog.next_number},
-               {"writer", catalog.writer},
-               {"revision", catalog.revision}});
+  Json contents = {{"backups", backups},
+                   {"unfinished", catalog.unfinished ? describe(*catalog.unfinished) : Json()},
+                   {"next_number", catalog.next_number},
+                   {"writer", catalog.writer},
+                   {"revision", catalog.revision}};
+  if (!catalog.key_name.empty()) contents["key_name"] = catalog.key_name;
+  return seal(contents);
 }
 
 BackupCatalog decode_catalog(const Bytes& text, const BackupPlace& place,
@@ -115,7 +129,8 @@ BackupCatalog decode_catalog(const Bytes& text, const BackupPlace& place,
   const Json json = unseal(text, place.path_of(name), kFormat);
   BackupCatalog catalog{.next_number = json.at("next_number"),
                         .writer = json.at("writer"),
-                        .revision = json.at("revision")};
+                        .revision = json.at("revision"),
+                        .key_name = json.value("key_name", "")};
   for (const Json& entry : json.at("backups")) {
     catalog.backups.push_back(parse_entry(entry));
   }
@@ -135,10 +150,20 @@ void keep_files_of(const CatalogEntry& entry, const BackupListing& listing,
   }
 }
 
+std::string read_key(const std::string& file) {
+  const std::optional<Bytes> text = posix::read_file(file);
+  const std::string secret(absl::StripAsciiWhitespace(text.value_or("")));
+  if (secret.size() >= kLeastKeyBytes) return derive_backup_key(secret);
+  throw Error(ErrorCode::kInvalidInput, "the key file {} {}; make one with `openssl rand -hex 32`",
+              file, text ? "has fewer than 32 characters" : "does not exist");
+}
+
 }  // namespace
 
-BackupPlace find_place(const std::string& name) {
+BackupPlace find_place(const BackupOptions& options) {
+  const std::string& name = options.place;
   BackupPlace place{name};
+  if (options.key_file) place.key = read_key(*options.key_file);
   if (name.empty() || (place.is_folder() && name.find("://") != std::string::npos)) {
     throw Error(ErrorCode::kInvalidInput, "a backup's place is a folder, or s3://BUCKET/PATH");
   }
@@ -195,6 +220,14 @@ std::optional<BackupListing> Repository::read_format_1() const {
   const std::optional<ObjectStore::Object> found = store_->get(kMarkFile);
   if (!found) return std::nullopt;
   return listing_of_format_1(unseal(found->bytes, place_.path_of(kMarkFile), 1));
+}
+
+void Repository::require_key(const BackupCatalog& catalog) const {
+  if (catalog.key_name == name_backup_key(place_.key)) return;
+  throw Error(ErrorCode::kInvalidInput, "the backups in {} are {}", place_.url,
+              catalog.key_name.empty() ? "not encrypted; leave out --key-file, or name a new place"
+              : place_.key.empty()     ? "encrypted; give their --key-file"
+                                       : "encrypted with another key");
 }
 
 BackupListing Repository::read(const CatalogEntry& entry) const {
@@ -289,7 +322,7 @@ BackupCatalog Repository::begin_writing(Work work) {
     old_permits = store_->list(kPermitPrefix);
   }
   const BackupCatalog seen = read_catalog().value_or(BackupCatalog{});
-  if (seen.revision == 0) require_empty();
+  seen.revision == 0 ? require_empty() : require_key(seen);
   wait_out_writer(seen);
   const std::string permit = kPermitPrefix + checksum_text(secure_random_number());
   writer_ = this_host() + permit;
@@ -309,6 +342,8 @@ BackupCatalog Repository::begin_writing(Work work) {
   BackupCatalog taken = swap_catalog([&](BackupCatalog& catalog) {
     // A claim has stopped any earlier writer, so giving way now would fail both.
     if (!turns_.has_claimed()) require_free(catalog);
+    if (catalog.revision == 0) catalog.key_name = name_backup_key(place_.key);
+    require_key(catalog);
     catalog.writer = writer_;
   });
   for (const auto& [old, file] : old_permits) {

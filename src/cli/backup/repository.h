@@ -17,12 +17,13 @@
 
 #include "cli/backup/listing.h"
 #include "cli/backup/turns.h"
+#include "cli/commands.h"
 #include "io/image.h"
 
 namespace chunkwise {
 
 // A folder, or s3://BUCKET/PATH with what the AWS_* variables say.
-BackupPlace find_place(const std::string& name);
+BackupPlace find_place(const BackupOptions& options);
 
 inline Error no_such_backup_error(const std::string& place, uint64_t number) {
   return {ErrorCode::kInvalidInput, "{} has no backup {}; see `chunkwise backups list`", place,
@@ -38,6 +39,7 @@ struct CatalogEntry {
   uint64_t added_bytes = 0;
   BackupFile listing;
   std::string tables_digest;  // Of their ids. The backups of 0.4 have none.
+  std::string tag;  // If it is of that tag's snapshot, and so may be older than earlier ones.
 };
 
 struct BackupCatalog {
@@ -46,6 +48,7 @@ struct BackupCatalog {
   uint64_t next_number = 1;
   std::string writer;
   uint64_t revision = 0;
+  std::string key_name;  // Empty unless the place is encrypted.
 
   // With the unfinished one last.
   std::vector<CatalogEntry> entries() const;
@@ -65,6 +68,8 @@ class Repository {
 
   std::optional<BackupCatalog> read_catalog() const;
   std::optional<BackupListing> read_format_1() const;
+  // Throws kInvalidInput unless the place was opened with the key that it has, if any.
+  void require_key(const BackupCatalog& catalog) const;
   // Throws kCorrupt.
   BackupListing read(const CatalogEntry& entry) const;
 

@@ -24,7 +24,11 @@ CatalogEntry choose_backup(const BackupCatalog& catalog, const BackupOptions& op
                 "{} has no backup.json: it is no backup, or one that did not finish",
                 options.place);
   }
-  if (options.numbers.empty()) return catalog.backups.back();
+  if (options.numbers.empty()) {
+    return std::ranges::max(catalog.backups, {}, [](const CatalogEntry& entry) {
+      return std::pair(entry.tag.empty(), entry.number);
+    });
+  }
   const auto found =
       std::ranges::find(catalog.backups, options.numbers.front(), &CatalogEntry::number);
   if (found != catalog.backups.end()) return *found;
@@ -157,8 +161,9 @@ uint64_t checksum_of_loads(const BackupListing& backup, uint64_t seed) {
 class Restore {
  public:
   Restore(const Target& target, const BackupOptions& options)
-      : options_(options), repository_(find_place(options.place)) {
+      : options_(options), repository_(find_place(options)) {
     const std::optional<BackupCatalog> catalog = repository_.read_catalog();
+    if (catalog) repository_.require_key(*catalog);
     std::optional<BackupListing> old = catalog ? std::nullopt : repository_.read_format_1();
     is_format_1_ = old.has_value();
     if (old) {
@@ -170,10 +175,13 @@ class Restore {
       backup_ = repository_.read(entry);
       draft_number_ = checksum(to_text(options.tables), checksum(entry.listing.name));
       fmt::print("restoring backup {} of {}{}\n", entry.number, text_of(entry.time),
-                 entry.has_all_tables ? "" : ", which has only some tables");
+                 !entry.tag.empty()     ? ", at the tag " + text_of(entry.tag)
+                 : entry.has_all_tables ? ""
+                                        : ", which has only some tables");
     }
     choose_tables(backup_, options.tables);
     owners_ = choose_owners(backup_, options.owners);
+    if (options.new_name) rename_table(*options.new_name);
     // What an earlier run has staged of them stays.
     if (!options.owners.empty()) draft_number_ = checksum(to_text(owners_), draft_number_);
     draft_number_ = checksum_of_loads(backup_, draft_number_);
@@ -210,6 +218,16 @@ class Restore {
   }
 
  private:
+  void rename_table(const std::string& name) {
+    if (options_.tables.size() != 1)
+      throw Error(ErrorCode::kInvalidInput, "--as needs one --table, which it gives another name");
+    SavedTable table = std::move(backup_.tables.begin()->second);
+    table.description["name"] = name;
+    backup_.tables.clear();
+    backup_.tables.emplace(name, std::move(table));
+    owners_ = Json{{name, owners_.front()}};
+  }
+
   bool has_users() const { return options_.tables.empty() && !backup_.users.empty(); }
 
   void report_removed_users() {

@@ -18,6 +18,8 @@ constexpr int kMostVainBeginnings = 10;
 constexpr Duration kLeastCheckpointGap = 1s;
 constexpr size_t kTierAskers = 64;
 constexpr int kGapPerCheckpointTime = 20;
+// Files are read again after this, whatever their store says of them.
+constexpr int64_t kSecondsVouchedFor = int64_t{7} * 86'400;
 
 // The backup cannot go on at its snapshot, or with its layers.
 struct BeginAgain {
@@ -43,6 +45,19 @@ void require_outside_nodes(const BackupPlace& place) {
                   folder.string());
     }
   }
+}
+
+// Changes with any of the table's files. Empty if the store does not answer for them all.
+std::string digest_of_etags(const SavedTable& table, const ObjectStore::Entries& files) {
+  uint64_t digest = 0;
+  for (const BackupLayer& layer : table.layers) {
+    for (const BackupFile& file : layer.files()) {
+      const auto found = files.find(file.name);
+      if (found == files.end() || found->second.etag.empty()) return "";
+      digest = checksum(file.name + found->second.etag, digest);
+    }
+  }
+  return checksum_text(digest);
 }
 
 SavedLayer save_through_client(Uplink& link, ApiClient& client, const SavedTable& table,
@@ -73,7 +88,7 @@ class Backup {
  public:
   Backup(const Target& target, const BackupOptions& options)
       : options_(options),
-        repository_(find_place(options.place)),
+        repository_(find_place(options)),
         client_(target.connect()),
         workers_(target, options.through_client) {}
 
@@ -85,6 +100,7 @@ class Backup {
       capture([&] { checkpoint(); });
       saved.take();
     }
+    note_checks();
     const CatalogEntry entry = summarize();
     repository_.finish(entry, listing_);
     for (const auto& [name, table] : listing_.tables) {
@@ -108,7 +124,13 @@ class Backup {
   };
 
   Json describe_cluster() {
-    Json cluster = client_->post("/v1/backup", {{"to", repository_.place().url}});
+    Json request = {{"to", repository_.place().url}};
+    if (options_.tag) request["tag"] = *options_.tag;
+    Json cluster = client_->post("/v1/backup", request);
+    if (!cluster.contains("tag") && (options_.tag || options_.key_file)) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the cluster's release cannot encrypt a backup or take one at a tag; upgrade it");
+    }
     described_.clear();
     for (const Json& table : cluster.at("tables")) {
       const std::string name = table.at("name");
@@ -118,7 +140,8 @@ class Backup {
     }
     for (const std::string& name : options_.tables) {
       if (!described_.contains(name))
-        throw Error(ErrorCode::kInvalidInput, "there is no table '{}'", name);
+        throw Error(ErrorCode::kInvalidInput, "there is no table '{}'{}", name,
+                    options_.tag ? " that the tag keeps" : "");
     }
     return cluster;
   }
@@ -138,7 +161,12 @@ class Backup {
                  is_whole ? "archived" : "missing or damaged");
       return true;
     };
-    for (auto entries = catalog.entries(); !entries.empty(); entries.pop_back()) {
+    // A tag's may be far out of date, so those come last.
+    std::vector<CatalogEntry> entries = catalog.entries();
+    std::ranges::sort(entries, {}, [&](const CatalogEntry& entry) {
+      return std::pair(entry.tag.empty() || entry.number == number_, entry.number);
+    });
+    for (; !entries.empty(); entries.pop_back()) {
       note_archive_tiers({entries.back().listing}, files);
       if (is_archived(entries.back().listing) && is_lost(entries.back().listing)) continue;
       Result<BackupListing> earlier = capture([&] { return repository_.read(entries.back()); });
@@ -148,7 +176,7 @@ class Backup {
         continue;
       }
       listing_.tables.merge(earlier->tables);
-      if (entries.back().has_all_tables) break;
+      if (entries.back().has_all_tables && entries.back().tag.empty()) break;
     }
     std::vector<BackupFile> needed;
     for (auto& [name, table] : listing_.tables) {
@@ -164,7 +192,36 @@ class Backup {
       std::erase_if(table.layers, [&](const BackupLayer& layer) {
         return std::ranges::any_of(layer.files(), is_lost);
       });
+      const Json check = table.description.value("check", Json());
+      if (options_.full || check.is_null() || check.at("etags") != digest_of_etags(table, files))
+        continue;
+      const int64_t age = began_ - check.at("time").get<int64_t>();
+      if (age >= 0 && age < kSecondsVouchedFor) vouched_[name] = check;
     }
+  }
+
+  // What lets the next backup leave a table's files unread.
+  void note_checks() {
+    if (repository_.place().is_folder()) return;
+    const ObjectStore::Entries files = repository_.store().list("");
+    for (auto& [name, table] : listing_.tables) {
+      const std::string etags = digest_of_etags(table, files);
+      if (etags.empty()) continue;
+      const Json time = vouched_.contains(name) ? vouched_.at(name).at("time") : Json(began_);
+      table.description["check"] = {
+          {"etags", etags}, {"time", time}, {"snapshot", listing_.snapshot}};
+    }
+  }
+
+  // Whether the vouched-for layers of `earlier` give just the records that `table` has there.
+  bool is_unchanged(const std::string& name, const Json& earlier, const Json& table,
+                    const Json& snapshot) const {
+    const auto is_same = [&](const char* member) {
+      return earlier.value(member, Json()) == table.value(member, Json());
+    };
+    return vouched_.contains(name) && earlier.contains("check") &&
+           std::ranges::all_of(std::array{"id", "columns", "last_change", "purges"}, is_same) &&
+           table.at("last_change") <= std::min(snapshot, vouched_.at(name).at("snapshot"));
   }
 
   void note_archive_tiers(std::vector<BackupFile> needed, ObjectStore::Entries& files) {
@@ -227,8 +284,9 @@ class Backup {
       if (!is_same && purges != earlier.description["purges"]) continue;
       if (purge != 0 && purge != earlier.description["heeded_purge"]) continue;
       table.layers = std::move(earlier.layers);
-      if (were_saved.contains(name) && is_same &&
-          description.at("last_change") <= listing_.snapshot) {
+      if ((were_saved.contains(name) && is_same &&
+           description.at("last_change") <= listing_.snapshot) ||
+          is_unchanged(name, earlier.description, table.description, cluster.at("snapshot"))) {
         table.records = earlier.records;
         saved_.insert(name);
       }
@@ -278,7 +336,8 @@ class Backup {
     for (const std::lock_guard lock(layers_); const size_t layer : range.plan.below) {
       // A layer's pages are checked once, with the range in which it begins.
       BackupLayer& below = order.below.emplace_back(table.layers[layer]);
-      if (!order.keys.contains(below.keys.begin)) below.pages.clear();
+      if (!order.keys.contains(below.keys.begin) || vouched_.contains(description.at("name")))
+        below.pages.clear();
     }
     const uint64_t snapshot = listing_.snapshot;
     Result<Json> saved = capture([&] {
@@ -349,6 +408,7 @@ class Backup {
 
   CatalogEntry summarize() const {
     CatalogEntry entry{number_, time_, listing_.snapshot, options_.tables.empty()};
+    entry.tag = options_.tag.value_or("");
     uint64_t ids = 0;
     for (const auto& [name, table] : listing_.tables) {
       ids = checksum(to_text(table.description.at("id")), ids);
@@ -370,6 +430,9 @@ class Backup {
   TransferWorkers workers_;
   uint64_t number_ = 0;
   std::string time_;
+  int64_t began_ = absl::ToUnixSeconds(absl::Now());
+  // The last checks of the tables whose files the store says are as they were then.
+  std::map<std::string, Json> vouched_;
   std::map<std::string, Json> described_;  // The chosen tables, at the snapshot.
   Time next_checkpoint_ = now() + kLeastCheckpointGap;
 

@@ -36,6 +36,7 @@ std::set<uint64_t> find_surplus(const Repository& repository, const BackupCatalo
   std::map<std::string, uint64_t> newer_alike;  // By the digest of their tables.
   uint64_t newer_of_all = 0;
   for (const CatalogEntry& entry : catalog.backups | std::views::reverse) {
+    if (!entry.tag.empty()) continue;  // It goes only by its number, and pushes no other out.
     const bool is_old = newer_of_all >= keep;
     newer_of_all += entry.has_all_tables ? 1 : 0;
     // Where its tables are known to be covered, its listing may be archived or damaged.
@@ -68,7 +69,7 @@ std::set<uint64_t> choose_to_remove(const Repository& repository, const BackupCa
 }  // namespace
 
 void list_backups(const BackupOptions& options, bool as_json) {
-  const BackupCatalog catalog = require_catalog(Repository(find_place(options.place)));
+  const BackupCatalog catalog = require_catalog(Repository(find_place(options)));
   Json rows = Json::array();
   for (const CatalogEntry& entry : catalog.entries()) {
     rows.push_back({{"backup", entry.number},
@@ -77,15 +78,17 @@ void list_backups(const BackupOptions& options, bool as_json) {
                     {"tables", entry.has_all_tables ? "all" : "some"},
                     {"records", entry.records},
                     {"added_bytes", entry.added_bytes},
-                    {"finished", entry.number < catalog.next_number}});
+                    {"finished", entry.number < catalog.next_number},
+                    {"tag", entry.tag}});
   }
   if (as_json) return fmt::print("{}\n", rows.dump(2));
-  print_rows(rows, {"backup", "time", "snapshot", "tables", "records", "added_bytes", "finished"});
+  print_rows(rows,
+             {"backup", "time", "snapshot", "tables", "records", "added_bytes", "finished", "tag"});
 }
 
 void remove_backups(const BackupOptions& options) {
-  Repository repository(find_place(options.place));
-  require_catalog(repository);
+  Repository repository(find_place(options));
+  repository.require_key(require_catalog(repository));
   std::set<uint64_t> numbers;
   std::optional<uint64_t> chosen_at;  // A revision of the catalog.
   uint64_t bytes = repository.make_room([&](const BackupCatalog& catalog) {

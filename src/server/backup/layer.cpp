@@ -97,14 +97,16 @@ void to_json(Json& json, const BackupPlace& place) {
           {"key_id", access.key_id},
           {"secret", access.secret},
           {"session_token", access.session_token},
-          {"authorities", access.authorities}};
+          {"authorities", access.authorities},
+          {"key", place.key}};
 }
 
 void from_json(const Json& json, BackupPlace& place) {
   place = {
       json.at("url"),
       {json.value("endpoint", ""), json.value("region", ""), json.value("key_id", ""),
-       json.value("secret", ""), json.value("session_token", ""), json.value("authorities", "")}};
+       json.value("secret", ""), json.value("session_token", ""), json.value("authorities", "")},
+      json.value("key", "")};
 }
 
 void to_json(Json& json, const BackupFile& file) {

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "io/posix.h"
 #include "io/real/credentials.h"
+#include "server/backup/encrypted_store.h"
 #include "server/backup/s3_store.h"
 
 namespace chunkwise {
@@ -116,6 +117,7 @@ class FolderStore final : public ObjectStore {
 }  // namespace
 
 std::shared_ptr<ObjectStore> open_store(const BackupPlace& place) {
+  if (!place.key.empty()) return encrypt_store(open_store({place.url, place.access}), place.key);
   if (!place.is_folder()) return open_s3_store(place);
   if (place.url.starts_with('/')) return std::make_shared<FolderStore>(place.url);
   throw Error(ErrorCode::kInvalidInput, "a backup's place is s3://BUCKET/PATH or an absolute path");

@@ -29,10 +29,11 @@ struct S3Access {
 struct BackupPlace {
   std::string url;  // s3://BUCKET/PATH, or a folder's absolute path.
   S3Access access;
+  std::string key;  // Empty unless its files are encrypted.
 
   bool is_folder() const { return !url.starts_with(kS3Scheme); }
   std::string path_of(const std::string& name) const { return url + "/" + name; }
-  CW_FIELDS(url, access)
+  CW_FIELDS(url, access, key)
 };
 
 class ObjectStore {
@@ -45,6 +46,7 @@ class ObjectStore {
     uint64_t bytes = 0;
     bool is_archived = false;  // It can be removed, but not read.
     bool is_tiered = false;    // Only `is_in_archive_tier` can tell whether it is archived.
+    std::string etag;  // Empty unless the store itself answers for the contents, as S3 does.
   };
   using Entries = std::map<std::string, Entry>;
 

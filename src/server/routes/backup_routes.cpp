@@ -120,15 +120,34 @@ Task<BackupPoint> choose_backup_point(const ApiCall& call) {
   }
 }
 
+// Nothing says where the streams were then.
+Task<BackupPoint> point_of_tag(const ApiCall& call, std::string name) {
+  StoreNode& store = call.context.store;
+  BackupPoint point{co_await store.snapshots().find_tag(name, call.deadline())};
+  const Layout& layout = store.view().layout();
+  for (const auto& [id, table] : layout.tables()) {
+    if (!table.draft && table.created <= point.snapshot && layout.is_tagged(point.snapshot, id))
+      point.tables.push_back(id);
+  }
+  co_return point;
+}
+
 }  // namespace
 
 Task<HttpResponse> begin_backup(ApiCall& call) {
   StoreNode& store = call.context.store;
   const ClusterView& view = store.view();
-  const BackupPoint point = co_await choose_backup_point(call);
+  std::optional<std::string> tag;
+  if (!call.request.body.empty()) {
+    if (const JsonObject body = call.json_body({"to", "tag"});
+        body.find("tag", Json::value_t::string))
+      tag = body.text("tag");
+  }
+  const BackupPoint point = co_await (tag ? point_of_tag(call, *tag) : choose_backup_point(call));
   const std::string purges =
       fmt::format("{:016x}-{}", call.context.env.cluster_id(), view.layout().last_purge().value);
-  Listing backup(call, {{"snapshot", point.snapshot.value}, {"purges", purges}});
+  Listing backup(
+      call, {{"snapshot", point.snapshot.value}, {"purges", purges}, {"tag", tag.value_or("")}});
   const LogReply reply =
       co_await store.log().query(encode(Question(AskLastChanges{})), call.deadline());
   const auto last_changes = decode<AskLastChanges::Answer>(reply.bytes);
