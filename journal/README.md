@@ -118,6 +118,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 - [A folder for each stage, and a record of plans](folders-and-recorded-plans.md)
 - [Fewer steps](fewer-steps.md)
+- [One planner, fewer steps, and what could be deleted](one-planner.md)
 - [Chunks in other orders](chunks-in-other-orders.md)
 - [Repairs and float sums across many pieces](repair-rounds.md)
 - [Float sums with one scan](kept-addends.md)
