@@ -1,5 +1,5 @@
-// A batch of a scratch table's rows in one buffer, where each number takes only the bits that it
-// and its neighbours need. Rows are kept, sent, spilled and handed to workers so, and are unpacked
+// A batch of a scratch table's rows in one buffer, where each row takes only the bits that it and
+// its neighbours need. Rows are kept, sent, spilled and handed to workers so, and are unpacked
 // only where they are in the processor's cache. Pure.
 #pragma once
 
@@ -29,7 +29,7 @@ struct PackedView : PackedHead {
 // One that comes from elsewhere may be anything: reading it throws kInvalidInput if it is unsound.
 struct PackedRows : PackedHead {
   Bytes bytes;
-  int64_t start = 0;  // The first row's last key column, if that is an int.
+  int64_t start = 0;  // About the first row's last key column, if that is an int.
   // It has all the rows' keys. A batch that lies between two cuts is passed on without being read.
   KeyInterval within;
   bool is_sorted = false;  // Then `within` runs from the first key to the last one's successor.
@@ -48,22 +48,8 @@ struct PackedRows : PackedHead {
             is_sorted)
 };
 
-// Each column is asked for once, and must stay where it is.
-using ColumnSource = std::function<const ColumnData&(ColumnIndex)>;
-
-// The rows of `order` in `count` batches. If their keys rise, `sorted` may have the key's columns.
-std::vector<PackedRows> pack_evenly(const Schema& schema, const ColumnSource& column_at,
-                                    std::span<const uint32_t> order, size_t count,
-                                    const ColumnBatch* sorted);
-// `rows` have all of the schema's columns.
-std::vector<PackedRows> pack_evenly(const Schema& schema, const RecordBatch& rows, size_t count,
-                                    bool is_sorted);
-
-// These two throw kInvalidInput.
+// Throws kInvalidInput.
 uint32_t count_rows(const Schema& schema, std::span<const PackedView> batches);
-// Puts one column of the batches in `column`, in place of its own rows and in their memory.
-void unpack_column(ColumnData& column, const Schema& schema, ColumnIndex index,
-                   std::span<const PackedView> batches);
 
 // `key`, which ends in an int and then `spare` more bytes, with `distance` added to that int.
 Key with_moved_end(Key key, int64_t distance, size_t spare = 0);

@@ -131,18 +131,14 @@ struct Side {
   CW_FIELDS(table, columns)
 };
 
-// By the columns of the job's table: that of another table which has the same field, if any.
-using ColumnPlaces = std::vector<std::optional<ColumnIndex>>;
-
 // What a round or a page reads. The default is the job's own table.
 struct Source {
   ScratchId table;
   std::vector<Side> sides;
-  ColumnPlaces places;  // If not empty, a round reads `table` as if it were the job's own.
-  TableId second;       // If set, this table of the job's parameters is meant by the job's own.
+  TableId second;  // If set, this table of the job's parameters is meant by the job's own.
 
   bool operator==(const Source&) const = default;
-  CW_FIELDS(table, sides, places, second)
+  CW_FIELDS(table, sides, second)
 };
 
 // `source` with the columns that a side adds. Throws kInvalidInput if the keys do not fit.

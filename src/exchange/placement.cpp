@@ -60,7 +60,7 @@ Placement Placement::narrow(std::span<const KeyInterval> runs,
 }
 
 PlacedSource PlacedSource::narrow(std::span<const KeyInterval> runs) const {
-  PlacedSource kept{.inventory = inventory, .own_columns = own_columns, .places = places};
+  PlacedSource kept{.inventory = inventory, .own_columns = own_columns};
   if (table) kept.table = table->narrow(runs);
   const auto readers = table ? std::span<const NodeId>(kept.table->nodes) : std::span<NodeId>();
   for (const PlacedSide& side : sides) {

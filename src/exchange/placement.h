@@ -124,11 +124,10 @@ struct PlacedSource {
   std::optional<Placement> table;  // None: the job's own.
   std::vector<PlacedSide> sides;
   uint32_t own_columns = 0;  // Those before the sides'.
-  ColumnPlaces places;
 
   PlacedSource narrow(std::span<const KeyInterval> runs) const;
 
-  CW_FIELDS(inventory, table, sides, own_columns, places)
+  CW_FIELDS(inventory, table, sides, own_columns)
 };
 
 }  // namespace chunkwise::exchange

@@ -8,7 +8,6 @@
 #include "base/probe.h"
 #include "exchange/in_place.h"
 #include "exchange/routes.h"
-#include "rows/rename.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -163,7 +162,6 @@ PlacedSource Space::place(const Source& source, const Schema& stored) const {
   }
   PlacedSource placed{dated_inventory()};
   if (source.table) placed.table = table_of(source.table).placement;
-  if (source.table) placed.places = source.places;
   placed.own_columns = schema_of(placed, stored).columns.size();
   for (const Side& side : source.sides) {
     const Table& table = table_of(side.table);
@@ -178,7 +176,6 @@ PlacedSource Space::place(const Source& source, const Schema& stored) const {
 
 Schema Space::schema_of(const PlacedSource& source, const Schema& stored) {
   Schema schema = source.table ? source.table->schema : stored;
-  if (!source.places.empty()) schema = rows::rename(schema, source.places);
   for (const PlacedSide& side : source.sides) {
     if (side.placement.schema.is_hashed() != schema.is_hashed()) {
       throw Error(ErrorCode::kInvalidInput,

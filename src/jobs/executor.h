@@ -79,14 +79,13 @@ struct RoundCode {
   PieceCode code;
   Bytes object;
   std::vector<ColumnBounds> bounds;
-  ColumnPlaces places;
   std::string libraries;  // As Executor::libraries_for names them.
   exchange::SpaceId job;
   ImagePtr
       broadcast;  // If there is one, it has all of the arguments, and `code` only stands for them.
   uint64_t broadcast_id = 0;
 
-  CW_FIELDS(code, object, bounds, places, job, broadcast_id)
+  CW_FIELDS(code, object, bounds, job, broadcast_id)
 };
 
 // Some rows of one of a piece's runs.

@@ -345,8 +345,13 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
     // No other node has those rows, so they must move.
     throw round.source.table ? exchange::lost_on(context_.view.self(), error.what()) : error;
   }
-  RoundCode code{++rounds_,    round.user,          round.code,      round.machine_code.object,
-                 round.bounds, round.source.places, round.libraries, round.source.inventory.space};
+  RoundCode code{++rounds_,
+                 round.user,
+                 round.code,
+                 round.machine_code.object,
+                 round.bounds,
+                 round.libraries,
+                 round.source.inventory.space};
   if (!code.object.empty() && round.machine_code.cpu_level != context_.executor.cpu_level()) {
     CW_PROBE("jobs.compiled_for_own_processor");
     code.object = (co_await context_.programs.machine_code(round.code.program)).object;

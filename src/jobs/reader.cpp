@@ -178,9 +178,8 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
     check_columns(joined, {&bounds.column, 1});
   }
   // Only the source's own blocks can be skipped.
-  std::erase_if(request.bounds, [&](const ColumnBounds& bounds) {
-    return bounds.column >= source.own_columns || !source.places.empty();
-  });
+  std::erase_if(request.bounds,
+                [&](const ColumnBounds& bounds) { return bounds.column >= source.own_columns; });
   const Time started = context_.env.now();
   if (reads_few_records(request, context_.view.layout(), table, head_.estimate_records(table.id)))
     request.code.program = context_.programs.for_few_records(request.code.program);
@@ -280,7 +279,6 @@ KeyInterval Reader::first_holding(TableId table, const exchange::PlacedSource& s
 
 Task<Page> Reader::read_page(PageRequest request) {
   const TableInfo& table = table_of(request.source.second);
-  request.source.places.clear();
   co_await space_->prepare(request.source, /*for_round=*/false);
   exchange::PlacedSource source = space_->place(request.source, table.schema);
   const Schema joined = exchange::Space::schema_of(source, table.schema);

@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "exchange/part.h"
 #include "rows/join.h"
-#include "rows/rename.h"
 #include "storage/scanner.h"
 
 namespace chunkwise::jobs {
@@ -109,16 +108,12 @@ class JoinedViews final : public RecordSource {
 class ViewsWithSides final : public RecordSource {
  public:
   ViewsWithSides(std::vector<View> views, std::vector<ColumnBounds> bounds,
-                 std::vector<SideViews> sides, const ColumnPlaces& places) {
+                 std::vector<SideViews> sides) {
     Schema schema = sides.empty() ? Schema() : views.front().schema;
     if (!views.empty() && exchange::is_of_part(views.front())) {
       sources_.push_back(exchange::read_parts(std::move(views)));
     } else {
       sources_.push_back(std::make_unique<JoinedViews>(std::move(views), std::move(bounds)));
-    }
-    if (!places.empty()) {
-      sources_.push_back(rows::rename(*sources_.back(), places));
-      if (!sides.empty()) schema = rows::rename(schema, places);
     }
     for (SideViews& side : sides) {
       const Schema side_schema = side.views.front().schema;
@@ -141,9 +136,8 @@ class ViewsWithSides final : public RecordSource {
 }  // namespace
 
 std::unique_ptr<RecordSource> open_views(std::vector<View> views, std::vector<ColumnBounds> bounds,
-                                         std::vector<SideViews> sides, const ColumnPlaces& places) {
-  return std::make_unique<ViewsWithSides>(std::move(views), std::move(bounds), std::move(sides),
-                                          places);
+                                         std::vector<SideViews> sides) {
+  return std::make_unique<ViewsWithSides>(std::move(views), std::move(bounds), std::move(sides));
 }
 
 }  // namespace chunkwise::jobs

@@ -17,7 +17,6 @@ struct SideViews {
 
 // `views` are in key order and disjoint. A scan of keys that they lack throws kStale.
 std::unique_ptr<RecordSource> open_views(std::vector<View> views, std::vector<ColumnBounds> bounds,
-                                         std::vector<SideViews> sides,
-                                         const ColumnPlaces& places = {});
+                                         std::vector<SideViews> sides);
 
 }  // namespace chunkwise::jobs

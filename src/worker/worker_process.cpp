@@ -164,8 +164,7 @@ class WorkerProcess {
     // add, and the layers and `only` say just how the records are stored.
     const auto& [table, schema, keys, snapshot, layers, expiries, only, sample] = view;
     const Bytes records = encode(table) + encode(snapshot) + encode(expiries) + encode(sample);
-    const Bytes reading =
-        encode(round_.code.columns) + encode(round_.bounds) + encode(round_.places);
+    const Bytes reading = encode(round_.code.columns) + encode(round_.bounds);
     return {&*shelf_, checksum(encode(round_.job) + records + reading)};
   }
 
@@ -178,8 +177,8 @@ class WorkerProcess {
     });
     trial_.reset();
     const Keeping keeping = keeping_for(request);
-    const auto source = jobs::open_views(std::move(request.views), round_.bounds,
-                                         std::move(request.sides), round_.places);
+    const auto source =
+        jobs::open_views(std::move(request.views), round_.bounds, std::move(request.sides));
     const auto broadcast =
         round_.broadcast_id != 0 ? (*mapped_.at(round_.broadcast_id).image)->bytes() : "";
     PieceRuns writer(request.first_run);

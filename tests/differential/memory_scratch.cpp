@@ -7,7 +7,6 @@
 #include "base/probe.h"
 #include "rows/deal.h"
 #include "rows/join.h"
-#include "rows/rename.h"
 #include "rows/sort.h"
 
 namespace chunkwise {
@@ -71,10 +70,6 @@ MemoryTable& MemoryScratch::table_of(ScratchId id) {
 MemoryScratch::Opened MemoryScratch::open(const Source& source) {
   Opened opened{table_of(source.table), table_of(source.table).schema()};
   opened.whole_keys = whole_keys_.contains(source.table);
-  if (!source.places.empty()) {
-    opened.joins.push_back(rows::rename(opened.source(), source.places));
-    opened.schema = rows::rename(opened.schema, source.places);
-  }
   for (const Side& side : source.sides) {
     MemoryTable& table = table_of(side.table);
     opened.joins.push_back(

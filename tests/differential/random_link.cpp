@@ -39,7 +39,7 @@ RoundResult RandomLink::run_round(const RoundRequest& asked) {
   if (!request.keep_cuts) first_cuts_ = cuts;
   std::vector<ColumnBounds> bounds = request.bounds;
   std::erase_if(bounds, [&](const ColumnBounds& each) {
-    return each.column >= opened.table.schema().columns.size() || !request.source.places.empty();
+    return each.column >= opened.table.schema().columns.size();
   });
   opened.table.skip_outside(one_in(4) ? std::span<const ColumnBounds>() : bounds);
   const Keeping keeping{options_.shelf && request.source == Source() ? &shelf_ : nullptr};
