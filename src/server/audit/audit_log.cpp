@@ -221,12 +221,12 @@ class AuditLog::Files {
   uint64_t bytes_since_sources_ = 0;
 };
 
-AuditLog::AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem::path& folder,
-                   uint64_t total_bytes)
+AuditLog::AuditLog(Env& env, const Credentials& credentials, const ClusterView& view,
+                   const std::filesystem::path& folder, uint64_t total_bytes)
     : env_(env),
       view_(view),
       copier_(env, view),
-      files_(std::make_shared<Files>(folder, total_bytes, env.credentials())),
+      files_(std::make_shared<Files>(folder, total_bytes, credentials)),
       mender_(env, view, std::bind_front(&Files::read, files_), [this] { return flush(); }),
       service_(env.rpc()) {
   service_.serve<CopyEvents>([this](CopyEvents copy) -> Task<Empty> {

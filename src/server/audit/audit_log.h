@@ -32,8 +32,8 @@ class AuditLog {
     std::shared_ptr<std::atomic<bool>> is_outdated_;
   };
 
-  AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem::path& folder,
-           uint64_t total_bytes);
+  AuditLog(Env& env, const Credentials& credentials, const ClusterView& view,
+           const std::filesystem::path& folder, uint64_t total_bytes);
 
   void add_job(JobSummary job, std::shared_ptr<const JobRequest> request);
 
@@ -73,7 +73,7 @@ class AuditLog {
   // False if the disk failed.
   Task<bool> write();
 
-  RealEnv& env_;
+  Env& env_;
   const ClusterView& view_;
   AuditCopier copier_;
   std::shared_ptr<Files> files_;

@@ -21,8 +21,10 @@ std::string_view token_in(std::string_view authorization) {
 
 }  // namespace
 
-Access::Access(RealEnv& env, StoreNode& store, const ServerSettings& settings)
+Access::Access(Env& env, const Credentials& credentials, StoreNode& store,
+               const ServerSettings& settings)
     : env_(env),
+      credentials_(credentials),
       store_(store),
       issuer_(env, settings.issuer),
       requests_per_second_(settings.user_requests_per_second) {}
@@ -123,7 +125,7 @@ Task<> Access::require(std::string user, Right right, TableInfo table, Time dead
 }
 
 std::string Access::digest_of(std::string_view token) const {
-  return env_.credentials().sign("user token", token);
+  return credentials_.sign("user token", token);
 }
 
 std::string Access::digest_in(std::string_view authorization) const {
@@ -132,7 +134,7 @@ std::string Access::digest_in(std::string_view authorization) const {
 }
 
 bool Access::is_root(std::string_view token) const {
-  return env_.credentials().is_proof(token, "token", "");
+  return credentials_.is_proof(token, "token", "");
 }
 
 Task<> Access::renew(Time deadline) {

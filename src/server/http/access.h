@@ -14,7 +14,8 @@ inline constexpr Duration kAccessLease = 1s;
 
 class Access {
  public:
-  Access(RealEnv& env, StoreNode& store, const ServerSettings& settings);
+  Access(Env& env, const Credentials& credentials, StoreNode& store,
+         const ServerSettings& settings);
 
   // Puts a token of the sign-on issuer in the log, if it is not there. It is then one of its user's
   // like any other. Returns that user's name if it did, and throws as the next does.
@@ -56,7 +57,8 @@ class Access {
   void renew_ahead();
   void count_request(const std::string& user);
 
-  RealEnv& env_;
+  Env& env_;
+  const Credentials& credentials_;
   StoreNode& store_;
   Issuer issuer_;
   double requests_per_second_;

@@ -25,10 +25,10 @@ struct ApiContext {
   JobService& jobs;
   const ServerSettings& settings;
   std::filesystem::path folder;
-  Access access{env, store, settings};
+  Access access{env, env.credentials(), store, settings};
   ClientPool clients{env, settings.io.max_client_connections, settings.request_memory_bytes};
   Metrics metrics{env, jobs.usage()};
-  AuditLog audit{env, store.view(), folder, settings.audit_bytes};
+  AuditLog audit{env, env.credentials(), store.view(), folder, settings.audit_bytes};
   AuditTallies tallies{env, audit};
   MissedPurges missed_purges{env, store, settings.store.cluster, [this](Inquiry inquiry) {
                                return inquirer.ask_all(std::move(inquiry));

@@ -1,7 +1,8 @@
 #include "simulation/scale/traffic.h"
 
 #include <cmath>
-#include <sstream>
+
+#include "simulation/world/clients.h"
 
 namespace chunkwise::simulation {
 namespace {
@@ -15,13 +16,7 @@ constexpr Duration kLongestWait = 60s;
 
 Rows rows_of(const JobOutcome& outcome) {
   if (outcome.failure) throw Error(outcome.failure->code, "{}", outcome.failure->message);
-  std::istringstream text(
-      FakeExecutor::text_of(decode<std::vector<RoundResult>>(outcome.value)[0]));
-  Rows rows;
-  for (int64_t account = 0, serial = 0, value = 0; text >> account >> serial >> value;) {
-    rows.emplace_back(account * World::kSerials + serial, value);
-  }
-  return rows;
+  return parse_rows(FakeExecutor::text_of(decode<std::vector<RoundResult>>(outcome.value)[0]));
 }
 
 }  // namespace

@@ -50,18 +50,6 @@ void check_twins(const ColumnBatch& batch, const std::set<int64_t>& values_with_
   }
 }
 
-Rows parse_rows(std::string_view text) {
-  Rows rows;
-  for (const char* at = text.begin(); at < text.end();) {
-    std::array<int64_t, 3> fields{};
-    for (int64_t& field : fields) {
-      at = std::from_chars(at, text.end(), field).ptr + 1;
-    }
-    rows.emplace_back(fields[0] * World::kSerials + fields[1], fields[2]);
-  }
-  return rows;
-}
-
 Task<Rows> scan(Server& server, ReadPoint point, KeyInterval keys) {
   Rows rows;
   while (true) {
@@ -107,6 +95,18 @@ Task<Rows> failing_record(Server& server, ReadPoint point, Key key) {
 }
 
 }  // namespace
+
+Rows parse_rows(std::string_view text) {
+  Rows rows;
+  for (const char* at = text.begin(); at < text.end();) {
+    std::array<int64_t, 3> fields{};
+    for (int64_t& field : fields) {
+      at = std::from_chars(at, text.end(), field).ptr + 1;
+    }
+    rows.emplace_back(fields[0] * World::kSerials + fields[1], fields[2]);
+  }
+  return rows;
+}
 
 Task<Rows> run_round(Server& server, ReadPoint point, RoundRequest round) {
   const JobReport report =

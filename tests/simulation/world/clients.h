@@ -6,6 +6,9 @@
 
 namespace chunkwise::simulation {
 
+// What a FakeExecutor has listed of the first three columns.
+Rows parse_rows(std::string_view text);
+
 // A job of one round, which lists the first three columns.
 Task<Rows> run_round(Server& server, ReadPoint point, RoundRequest round);
 
