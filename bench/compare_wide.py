@@ -11,7 +11,7 @@ from pathlib import Path
 
 import chunkwise
 from peers.remote import DEFAULT_ENVIRONMENT, MixResult, Peer, install
-from rig import wide_scorecard
+from rig import coverage, wide_scorecard
 from rig.checking import check
 from rig.dataset import Dataset
 from rig.ingest import WriteLog
@@ -80,6 +80,8 @@ class Comparison:
         with self.users.turns() as turns:
             timings = [self._time_job(turns, job) for job in self.jobs]
         wide_scorecard.print_alone(timings, self.dataset.records)
+        last_runs = [timing.ours.runs[-1] for timing in timings]
+        coverage.print_coverage(coverage.measure(last_runs, self.dataset))
 
     def _time_job(self, turns: Turns, job: str) -> Alone:
         """The first run compiles, and counts only if it fails."""

@@ -142,6 +142,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 ## The splitter: large collections
 
 - [One flow for all of a job's modules](one-flow.md)
+- [What the driver does with large collections](what-the-driver-does-with-large-collections.md)
 - [A trial and a design for lazy collections](lazy-collections.md)
 - [Views: not building the adjacency dict](views.md)
 - [Graph work that the driver was still doing](graph-work.md)

@@ -19,7 +19,7 @@ from .job_reply import JobReply
 from .packing import Source, pack_job
 from .packing.packages import PYTHON
 from .packing.wording import as_here
-from .printed import show_printed
+from .printed import Printed
 from .progress import ProgressBar, is_watched
 from .results import WITH_PACKAGES, Definitions, load_exception, load_value
 from .second_tables import split_tables
@@ -98,6 +98,8 @@ class Job:
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None  # While a node runs the job.
         self._bar: ProgressBar | None = None  # While somebody waits.
+        self._waiters = 0
+        self._printed = Printed()
         self._outcome: dict[str, Any] = {}
         self._loading = threading.Lock()
         self._pickled: bytes | None = None
@@ -191,8 +193,8 @@ class Job:
                 raise TimeoutError(f"the job is still running after {timeout} s")
         with self._loading:
             self._load_result()
-        if printed := self._outcome.pop("printed", ""):
-            show_printed(printed)
+        if (printed := self._outcome.pop("printed", None)) is not None:
+            self._printed.show(printed, is_all="error" not in self._outcome)
         if self._failure is not None:
             raise self._failure
         return self._value
@@ -229,6 +231,7 @@ class Job:
             threading.Event(),
         )
         self._done.set()
+        self._printed = Printed()
         if not was_done:
             self._failure = InvalidInput(
                 f"this Job waits in the parent process; pick it up with db.job({self._id!r})"
@@ -255,8 +258,14 @@ class Job:
 
     @contextlib.contextmanager
     def _showing_progress(self) -> Iterator[None]:
-        with ProgressBar() as self._bar:
-            yield
+        with self._lock:
+            self._waiters += 1
+        try:
+            with ProgressBar() as self._bar:
+                yield
+        finally:
+            with self._lock:
+                self._waiters -= 1
 
     def _execute(self) -> None:
         try:
@@ -316,6 +325,7 @@ class Job:
         query = self._request.query
         if not self._picked_up:
             query["start_timeout"] = f"{attempt.share:.3f}"
+            self._request.headers["Chunkwise-Output"] = "true"
         with self._transport.exchange(attempt, self._request, attempt.remaining) as exchange:
             response = exchange.response
             if not self._picked_up:
@@ -342,7 +352,7 @@ class Job:
 
     def _read(self, response: http.client.HTTPResponse) -> bytes:
         """Notes the outcome, with the value if that came in parts. Returns what follows it."""
-        reply = JobReply(response, self._show)
+        reply = JobReply(response, self._show, self._show_printed)
         value, failure = None, None
         while reply.next_attempt():
             parts = io.BufferedReader(reply, PARTS_BUFFER_BYTES)
@@ -359,6 +369,12 @@ class Job:
     def _show(self, progress: Mapping[str, Any]) -> None:
         if self._bar is not None:
             self._bar.show_job(progress)
+
+    def _show_printed(self, printed: str) -> None:
+        if self._waiters:
+            # A handler's or a stream's error is no fault of the node's. The end meets it again.
+            with contextlib.suppress(Exception):
+                self._printed.show(printed)
 
     def _watch(self, connection: socket.socket | None) -> None:
         """Notes the socket that `cancel` must close, or acts on a `cancel` that came before."""

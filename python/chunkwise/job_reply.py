@@ -1,4 +1,4 @@
-"""The response to a job: lines of progress, the parts of a large value, and then the report."""
+"""The response to a job: progress, printed lines, the parts of a large value, and the report."""
 
 import http.client
 import io
@@ -11,10 +11,15 @@ class JobReply(io.RawIOBase):
     """Reads as one attempt's parts, so that a value is rebuilt while the rest is on its way."""
 
     def __init__(
-        self, response: http.client.HTTPResponse, show: Callable[[Mapping[str, Any]], None]
+        self,
+        response: http.client.HTTPResponse,
+        show: Callable[[Mapping[str, Any]], None],
+        show_printed: Callable[[str], None],
     ) -> None:
         self._response = response
         self._show = show
+        self._show_printed = show_printed
+        self._printed = ""
         self._part = io.BytesIO()
         self._begins_attempt = False  # The part is the first of a new attempt's, and not yet due.
         self._broken: Exception | None = None
@@ -53,5 +58,8 @@ class JobReply(io.RawIOBase):
             raise
         if "progress" in message:
             self._show(message["progress"])
+        elif "output" in message:
+            self._printed += message["output"]
+            self._show_printed(self._printed)
         else:
             self.report = message

@@ -322,6 +322,14 @@ Tried<PassOutcome> LoopRunner::run_plan(const Plan& plan, const Strategy& strate
   }
   held.commit(result);
   loop.finish();
+  // A dead variable would keep a held list's last item, so that no pass could read that again.
+  const auto is_open = [](const auto& left) { return !left.second.whole(); };
+  if (!result.stop && std::ranges::any_of(result.held, is_open)) {
+    for (size_t i = 0; i < loop.places.size(); ++i) {
+      if (!loop.lowered.facts[i].used_after && loop.places[i].is_slot())
+        loop.places[i].set(py::none());
+    }
+  }
   // Items that come later might not be ordered with those that were dropped.
   const auto is_sorted = [](auto& facts) { return facts.best_only && facts.best_only->sorts_all; };
   if (result.stop && std::ranges::any_of(loop.lowered.facts, is_sorted)) give_up_model(kSortedHead);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/built_in_support.h"
 #include "cpython/convert.h"
@@ -34,6 +35,8 @@ namespace chunkwise {
 namespace {
 
 constexpr Py_ssize_t kMaxPrintedCharacters = 1 << 20;
+
+std::atomic<JobWorld*> running_world = nullptr;
 
 py::object make_import(const py::dict& modules) {
   const py::object real = library_object("builtins.__import__");
@@ -75,9 +78,11 @@ JobWorld::JobWorld(const JobRequest& request)
   library_object("decimal.setcontext")(library_object("decimal.DefaultContext"));
   reset_guards(output_);
   free_unused_sentinels();
+  running_world = this;
 }
 
 JobWorld::~JobWorld() {
+  running_world = nullptr;
   set_printed_output({});
   on_new_character = OnNewCharacter::kGoOn;
   forget_twins();
@@ -246,6 +251,40 @@ std::string JobWorld::printed() const {
   if (PyUnicode_GET_LENGTH(text.ptr()) <= kMaxPrintedCharacters) return text_of(text);
   return text_of(checked(PyUnicode_Substring(text.ptr(), 0, kMaxPrintedCharacters))) +
          "\n[the rest of what the job printed was dropped]\n";
+}
+
+bool JobWorld::is_running() {
+  return running_world != nullptr;
+}
+
+PrintedLines JobWorld::take_new_lines() {
+  if (running_world == nullptr || running() == nullptr || !current_run().assumptions.empty() ||
+      job_interrupted()) {
+    return {};
+  }
+  JobWorld& world = *running_world;
+  const py::error_scope pending;
+  // The job may have closed it, or given it methods of its own.
+  const auto call = [&](const char* method) {
+    auto result = py::reinterpret_steal<py::object>(
+        PyObject_CallMethod(reinterpret_cast<PyObject*>(Py_TYPE(world.output_.ptr())), method, "O",
+                            world.output_.ptr()));
+    PyErr_Clear();
+    return result;
+  };
+  const py::object position = call("tell");
+  const Py_ssize_t end =
+      position ? std::min(position.cast<Py_ssize_t>(), kMaxPrintedCharacters) : 0;
+  if (end <= world.looked_at_) return {};
+  world.looked_at_ = end;
+  const py::object text = call("getvalue");
+  const Py_ssize_t last = text ? PyUnicode_FindChar(text.ptr(), '\n', world.taken_, end, -1) : -1;
+  if (last < 0) return {};
+  PrintedLines lines{world.lines_taken_,
+                     text_of(checked(PyUnicode_Substring(text.ptr(), world.taken_, last + 1)))};
+  world.taken_ = last + 1;
+  world.lines_taken_ += std::ranges::count(lines.text, '\n');
+  return lines;
 }
 
 void check_parameters(py::handle function, const py::dict& parameters, const JobSource& source) {

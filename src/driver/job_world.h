@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/job.h"
+#include "base/printed_lines.h"
 #include "driver/guard/source_lines.h"
 #include "frontend/source/source.h"
 
@@ -31,6 +32,10 @@ class JobWorld {
   void check_builtins() const;
 
   std::string printed() const;
+  // The whole lines that the running job has printed since the last call. Nothing while it has an
+  // assumption open, as CPython might not have got to them.
+  static PrintedLines take_new_lines();
+  static bool is_running();  // Safe in a signal handler.
 
  private:
   bool has_resident_support() const;
@@ -50,6 +55,9 @@ class JobWorld {
   py::object output_;
   py::object stdout_;
   py::object stderr_;
+  Py_ssize_t looked_at_ = 0;  // Characters of the output.
+  Py_ssize_t taken_ = 0;
+  uint64_t lines_taken_ = 0;
   int recursion_limit_ = Py_GetRecursionLimit();
 };
 

@@ -22,6 +22,8 @@ class AssumptionLedger {
   // It is known to hold. Does nothing for an entry that has gone.
   void remove(Entry entry);
 
+  bool empty() const { return open_.empty(); }
+
   // The open checks of that type.
   template <class Check>
   std::vector<const Check*> checks() const {

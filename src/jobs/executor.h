@@ -9,6 +9,7 @@
 
 #include "base/job.h"
 #include "base/loop_place.h"
+#include "base/printed_lines.h"
 #include "exchange/placement.h"
 #include "io/clock.h"
 #include "io/task.h"
@@ -65,6 +66,7 @@ class JobLink {
   // The job begins or ceases to need something whole. Page files may help if it runs out meanwhile.
   virtual void note_uncut_state(bool /*begins*/) {}
   virtual void note_loop(const LoopPlace& /*loop*/) {}  // The calls that follow are for it.
+  virtual void note_printed(const PrintedLines& /*lines*/) {}
   // Told now and then how much processor time the driver has used since the last call. Says
   // whether it should be paused until the next.
   virtual bool should_pause(Duration /*computed*/) { return false; }

@@ -44,6 +44,7 @@ struct ReadPoint {
   // Gets the parts of a job's large value, and the job waits for it. The outcome has only the
   // end of such a value.
   std::function<Task<>(ResultPart)> take_part;
+  std::shared_ptr<PrintedSoFar> printed;  // If set, it follows what the job prints.
   // For a job that saves its result: which attempt of what change it is.
   ChangeAttempt attempt;
   std::string token;  // As in ClientChange.

@@ -64,6 +64,9 @@ class Reader final : public JobLink {
   JobNeeds needs() const override { return point_.needs; }
   void note_uncut_state(bool begins) override { uncut_states_ += begins ? 1 : -1; }
   void note_loop(const LoopPlace& loop) override;
+  void note_printed(const PrintedLines& lines) override {
+    if (point_.printed) point_.printed->add(lines);
+  }
   bool should_pause(Duration computed) override;
   // Adds what should_pause was not told of. Returns what the job's user was charged for this start
   // of the driver, which is the figure for its receipt too.

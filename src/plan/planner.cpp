@@ -5,6 +5,7 @@
 #include "base/optimisation.h"
 #include "base/size_cap.h"
 #include "plan/choice.h"
+#include "plan/route/logs.h"
 
 namespace chunkwise {
 namespace {
@@ -13,6 +14,9 @@ using Source = Situation::Source;
 
 // A call without a fold runs the analyst's own code, which takes this many times as long.
 constexpr uint64_t kCostOfLoggedCall = 16;
+// A list that must come to the driver saves only its replay by coming in columns. No forecast is
+// made for it, as it is often a window on the table.
+constexpr uint64_t kThresholdsWorthColumns = 8;
 // A piece with this share of the calls that the driver takes expects there to be too many.
 constexpr uint64_t kExpectedPieces = 16;
 // Merging a group that is never replayed costs this many times less.
@@ -120,7 +124,11 @@ class Planner {
   }
 
   void limit(Outlet& outlet) const {
-    const uint64_t most = most_calls(outlet, known_.hold_above);
+    const Log& log = *outlet.log;
+    const bool is_brought = !log.may_hold && log.is_folded &&
+                            analysis::is_new_list(*plan_.basis->split, log.variables[0]);
+    const uint64_t most =
+        most_calls(outlet, known_.hold_above) * (is_brought ? kThresholdsWorthColumns : 1);
     SinkOptions& limits = outlet.limits.emplace(SinkOptions{.most_rows = most});
     if (outlet.route) {
       outlet.least_rows = most / kExpectedPieces;
@@ -128,7 +136,7 @@ class Planner {
       limits.leaders = outlet.log->leaders;
       limits.leaders.guess_from = std::min(kGroupsWorthAGuess, most / kExpectedPieces);
       limits.most_rows *= kUnreplayedPerCall;
-    } else if (known_.reads_all && known_.rows > 0) {
+    } else if (known_.reads_all && known_.rows > 0 && !is_brought) {
       limits.all_records = known_.rows;
       if (!outlet.log->grows_steadily) return;
       limits.trial_rows = most / kTrialsInLimit;

@@ -10,6 +10,7 @@
 #include "driver/guard/callers.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/traces.h"
+#include "driver/live_output.h"
 #include "driver/support.h"
 #include "io/aside.h"
 #include "worker/children.h"
@@ -59,6 +60,7 @@ class NodeLink final : public TableLink, public ScratchSpace {
  private:
   template <class Reply>
   Reply ask(const FromDriver& request) {
+    send_printed_lines();
     if (told_loop_ != current_loop) node_.send_now(encode(FromDriver(told_loop_ = current_loop)));
     node_.send_now(encode(request));
     auto reply = decode<ToDriver>(receive());
@@ -139,6 +141,8 @@ void serve_as_driver(Pipe& node, const Fork& order, const Confine& confine) {
   if (!order.is_shared && !has_packages() && node.is_quiet()) rehearse();
   const size_t untouched = has_packages() ? 0 : digest_shared_state();
   const long most_kibibytes = peak_kibibytes() + kMostGrowthKibibytes;
+  watch_printed_lines(
+      [&](PrintedLines lines) { node.send_now(encode(FromDriver(std::move(lines)))); });
   confine();
   while (true) {
     auto message = decode<ToIdleDriver>(node.receive_now());

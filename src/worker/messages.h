@@ -111,8 +111,9 @@ struct UncutState {
   CW_FIELDS(begins)
 };
 
-using FromDriver = std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart,
-                                JobOutcome, Compile, StartElsewhere, UncutState, LoopPlace>;
+using FromDriver =
+    std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart, JobOutcome,
+                 Compile, StartElsewhere, UncutState, LoopPlace, PrintedLines>;
 using ToDriver =
     std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure, MachineCode>;
 

@@ -126,6 +126,9 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
     } else if (const auto* loop = std::get_if<LoopPlace>(&message)) {
       link.note_loop(*loop);
       continue;
+    } else if (const auto* lines = std::get_if<PrintedLines>(&message)) {
+      link.note_printed(*lines);
+      continue;
     } else if (auto* elsewhere = std::get_if<StartElsewhere>(&message)) {
       co_return std::move(*elsewhere);
     } else {

@@ -274,3 +274,28 @@ def test_a_row_that_comes_back_twice_from_a_passing_list_stays_one_row(notebook,
 def test_columns_are_replaced_and_dicts_updated_in_pieces(notebook, use):
     text = job_with("a generator", use).replace("SIZE", "16").replace("collections.Counter()", "{}")
     assert {each["mode"] for each in passes_of(notebook, text)} == {"parallel"}
+
+
+@pytest.mark.parametrize(
+    "item, use, is_array",
+    [
+        ("t.x", "np.percentile(xs, [50, 99]), np.mean(xs), len(xs)", True),
+        ("t.n", "np.asarray(xs), np.unique(xs[50:], return_counts=True)", True),
+        ("t.n > 3", "np.cumsum(xs), np.array(sorted(xs, reverse=True))", True),
+        ("t.x", "np.histogram(xs, bins=0)", True),
+        ("t.n", "xs.append(2**63), np.array(xs)", False),
+        ("t.n or None", "np.array(xs).tolist()", False),
+        ("t.n or 0.5", "np.median(xs)", False),
+        ("t.name", "np.sort(xs)", False),
+        ("t.n * 100", "np.array(xs, 'int16'), np.array(xs, dtype=str)", False),
+    ],
+)
+def test_a_held_list_of_numbers_becomes_an_array_without_objects(notebook, item, use, is_array):
+    pytest.importorskip("numpy")
+    notebook.run(
+        f"import numpy as np\ndef job(txns):\n    xs = [{item} for t in txns]\n    return {use}"
+    )
+    job = notebook.table.submit(notebook.module.job)
+    assert outcome(job.result) == outcome(lambda: notebook.module.job(list(notebook.table.scan())))
+    brought = {note["text"] for note in job.receipt["collections"] if "brought" in note["text"]}
+    assert (brought == {"is brought to the driver as an array"}) == is_array, brought

@@ -635,3 +635,70 @@ def test_a_property_without_a_setter_is_not_assigned():
             return sum(t.k for t in txns), Price().cents, Money(1) < Money(2)
         """
     )
+
+
+MACHINE = """
+class Machine:
+    def __init__(self):
+        self.seen = []
+    def step(self, t):
+        self.seen = self.seen[-2:] + [t.small]
+        return sum(self.seen)
+def job(txns):
+    d = defaultdict(Machine)
+"""
+
+
+@pytest.mark.parametrize(
+    "ending, is_kept",
+    [
+        ("return sum(d[t.k].step(t) for t in txns)", False),
+        ("return max(d[t.k].step(t) for t in txns)", False),
+        ("return Counter([d[t.k].step(t) for t in txns if t.small or 1 / t.seq])", False),
+        ("return sum(d[t.k].step(t) for t in txns), len(d)", True),
+        ("return sum(d[t.k].step(t) for _ in 'ab' for t in txns)", True),
+        ("return [sum(d[t.k].step(t) for t in txns) for _ in 'ab']", True),
+        ("return max((d[t.k].step(t) for t in txns), key=lambda n: n * len(d))", True),
+        ("f = lambda: len(d)\n    return sum(d[t.k].step(t) for t in txns), f()", True),
+        ("for _ in 'ab':\n        n = sum(d[t.k].step(t) for t in txns)\n    return n", True),
+        ("e = d\n    return sum(d[t.k].step(t) for t in txns), len(e)", True),
+        ("g = (d[t.k].step(t) for t in txns)\n    return any(n > 15 for n in g), sum(g)", True),
+    ],
+)
+def test_state_ends_with_the_last_expression_that_reads_it(ending, is_kept):
+    source = f"{MACHINE}    {ending}"
+    agree(source, thresholds=(0, 10**9))
+    notes = split(HEAD + source, tables.awkward(200), threshold=0).collections
+    assert is_kept or not any(note.startswith("d ") for note in notes), notes
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "sizes(by_key(txns))",
+        "sorted(len(v) for v in by_key(txns).values())",
+        "[list(v) for v in by_key(txns).values()]",
+        "firsts(by_key(txns))",
+        "max(by_key(txns).items(), key=lambda item: len(item[1]))",
+        "[k for k, v in sorted(by_key(txns).items(), key=lambda item: list(item[1]))]",
+        "sorted(same(by_key(txns))[3]), list(same(by_key(txns)).get(3))",
+    ],
+)
+def test_what_callers_and_helpers_see_of_a_dict_of_sets(use):
+    source = f"""
+        def by_key(txns):
+            seen = defaultdict(set)
+            for t in txns:
+                seen[t.k].add(t.big % 50 * 64)
+            return seen
+        def sizes(sets):
+            return {{k: len(v) for k, v in sets.items()}}
+        def firsts(sets):
+            entries = list(sets.items())
+            return [next(iter(entry[1])) for entry in entries]
+        def same(sets):
+            return sets
+        def job(txns):
+            return {use}
+    """
+    agree(source, thresholds=(0, 10**9))

@@ -1,10 +1,11 @@
 """Int sums of which the job takes only the greatest few, so that the rest are dropped."""
 
+import pickle
 import random
 from collections import Counter
 
 import pytest
-from harness import check, split
+from harness import RUNNER, check, split
 from tables import Table
 
 KEPT = "only the leaders were replayed"
@@ -28,12 +29,44 @@ def skewed(count, seed=1):
 
 
 SKEWED = table(skewed(1500))
+HELPERS = """
+        FEW = 3
+        def top_pairs(pairs, n):
+            return heapq.nsmallest(n, pairs, key=lambda pair: (-pair[1], pair[0]))
+        def top(counts, n=2):
+            ranked = top_pairs(counts.items(), n)
+            return [(key, total) for key, total in ranked]
+        def count(rows):
+            totals = {}
+            for t in rows:
+                totals[t.shop] = totals.get(t.shop, 0) + 1
+            return totals
+        def counter(rows):
+            return Counter(t.shop for t in rows)
+        def longer(counts, n):
+            n += 40
+            return counts.most_common(n)
+        def keep(counts, kept):
+            kept.append(counts)
+            return counts.most_common(1), kept
+        def ask(counts, key):
+            return key(299)
+"""
+PATCHED = """
+        def patched(counts, n):
+            Counter.most_common, old = (lambda self, n: len(self)), Counter.most_common
+            try:
+                return counts.most_common(n)
+            finally:
+                Counter.most_common = old
+"""
 
 
 def job(use, update="c[t.shop] += 1", start="Counter()"):
     return f"""
         import heapq, operator
         from collections import Counter, defaultdict
+{HELPERS}
         def job(txns, k=3):
             c = {start}
             for t in txns:
@@ -62,6 +95,9 @@ def probes(source, records=SKEWED):
             "{}",
         ),
         job("Counter(t.shop for t in txns).most_common(k)", "pass"),
+        job("top(c), top(n=FEW, counts=c)"),
+        job("top(count(txns), k)", "pass"),
+        job("counter(txns).most_common(k)", "pass"),
     ],
 )
 def test_small_groups_stay_in_the_pieces(source):
@@ -84,10 +120,27 @@ def test_small_groups_stay_in_the_pieces(source):
         job("min(c, key=c.get)"),
         job("sorted(c.items(), key=lambda e: (-e[1], e[0]))[:k]", "c[t.shop, t.tag] += 1"),
         job("[c.most_common(k) for k in (1, 50)]"),
+        job("longer(c, k)"),
+        job("keep(c, [])"),
+        job("ask(c, key=c.get)"),
+        job("top(c), len(c)"),
+        job("count(txns)", "pass"),
+        job("[top(d, 50) for d in map(count, [txns])]", "pass"),
+        job("(top := lambda c: len(c))(c), top(c)"),
     ],
 )
 def test_other_uses_see_every_group(source):
     assert KEPT not in probes(source)
+
+
+@pytest.mark.parametrize("threshold", [300, 20])
+def test_a_method_that_is_replaced_after_the_loop_sees_every_group(threshold):
+    source = job("patched(c, 3), k", "c[t.shop] += 1; k += t.x").replace(HELPERS, PATCHED)
+    try:
+        run = split(source, SKEWED, piece_records=500, threshold=threshold)
+    finally:
+        RUNNER.stop()  # A run that is given up leaves its patch behind.
+    assert pickle.loads(run.value)[0] == len(set(skewed(1500)))
 
 
 @pytest.mark.parametrize("use", ["c.most_common(40)", "max(c.items(), key=lambda e: (e[1], e[0]))"])

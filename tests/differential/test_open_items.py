@@ -55,6 +55,25 @@ def test_sessions_are_held(loop):
         assert run.probes.get(probe, 0) > before.get(probe, 0)
 
 
+@pytest.mark.parametrize("ending, stays", [("", True), (", len(latest)", False), (", s", False)])
+def test_sessions_in_a_dict_and_a_list_are_ranked_in_the_cluster(ending, stays):
+    source = f"""
+def job(txns):
+    latest, sessions = {{}}, []
+    for t in txns:
+        s = latest.get(t.k)
+        if s is None or t.seq - s["end"] > 6:
+            s = latest[t.k] = {{"start": t.seq, "n": 0}}
+            sessions.append(s)
+        s["end"] = t.seq
+        s["n"] += 1
+    return len(sessions), sorted(sessions, key=lambda each: each["n"])[-3:]{ending}
+"""
+    harness.check(source, tables.awkward(200))
+    run = harness.split(source, tables.awkward(200), threshold=0)
+    assert not stays or (run.modes == {"parallel"} and "cannot" not in str(run.collections))
+
+
 @pytest.mark.parametrize("item", ["[t.small, t.seq]", "[t.small, t.tag if t.small else 0]"])
 def test_an_item_that_the_job_has_is_still_the_lists_after_a_sort(item):
     harness.check(

@@ -11,6 +11,7 @@
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/operators.h"
 #include "frontend/scoped.h"
+#include "frontend/source/rare_features.h"
 #include "frontend/uses/sequence_uses.h"
 #include "program/operations.h"
 #include "program/sort_key.h"
@@ -196,9 +197,27 @@ py::object item_in_cluster(py::handle stand_in, py::handle index) {
   return PyLong_CheckExact(index.ptr()) ? StandIn::of(stand_in)->original()[index] : py::object();
 }
 
+py::object columns_in_cluster(py::handle rows, size_t width) {
+  const HeldEntries::Ptr entries = is_held_list(rows) ? HeldEntries::of(rows) : nullptr;
+  if (!entries || entries->size() == 0 || !entries->column(0, width)) return {};
+  CW_PROBE("frontend.held_columns");
+  py::tuple columns(width);
+  for (size_t i = 0; i < width; ++i) {
+    columns[i] =
+        as_tuple(StandIn::make(py::list(), entries->column(i, width), "a column of zip()"));
+  }
+  return columns;
+}
+
 py::object method_in_cluster(py::handle stand_in, std::string_view name, const py::list& arguments,
                              const py::dict& keywords) {
-  if (!streams_entries(stand_in)) return {};
+  if (const StandIn* const dict = StandIn::of(stand_in); dict != nullptr && dict->has_groups() &&
+                                                         name == Operation::kCopy &&
+                                                         arguments.empty() && keywords.empty()) {
+    return StandIn::of_groups(dict->original().attr("copy")(), dict->name());
+  }
+  if (!streams_entries(stand_in) || (is_a(stand_in, "collections.Counter") && library_is_patched()))
+    return {};
   const StandIn& self = *StandIn::of(stand_in);
   if (name == Operation::kSort) {
     const auto options = arguments.empty() ? sort_options(keywords) : std::nullopt;

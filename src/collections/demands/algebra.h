@@ -13,6 +13,12 @@ namespace chunkwise {
 // A list's slice, or the IndexError for an index past its end.
 py::object item_in_cluster(py::handle stand_in, py::handle index);
 
+// tuple(zip(*rows)), if that has `width` items.
+py::object columns_in_cluster(py::handle rows, size_t width);
+
+// function(*values), for a set's `union` and the values of a dict.
+py::object union_of_all(py::handle function, py::handle values);
+
 py::object method_in_cluster(py::handle stand_in, std::string_view name, const py::list& arguments,
                              const py::dict& keywords);
 

@@ -61,8 +61,9 @@ struct Members {
 };
 
 bool is_keys_view(py::handle object) {
-  return NativeType<StandInView>::is(object.ptr()) &&
-         NativeType<StandInView>::of(object.ptr()).part == EntryPart::kKeys;
+  if (!NativeType<StandInView>::is(object.ptr())) return false;
+  const StandInView& view = NativeType<StandInView>::of(object.ptr());
+  return view.part == EntryPart::kKeys && !view.is_tuple;
 }
 
 py::object gather_members(const char* model, const std::string& name, py::handle left,
@@ -262,6 +263,37 @@ py::object set_of_keys(py::handle stand_in, const std::string& name) {
   const auto build = [members] { return checked(PySet_New(members->real().ptr())); };
   return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build, {members->whole}, true),
                        name);
+}
+
+py::object union_of_all(py::handle function, py::handle values) {
+  const py::object first = py::getattr(function, "__self__", py::none());
+  const StandIn* const dict =
+      NativeType<StandInView>::is(values.ptr()) &&
+              NativeType<StandInView>::of(values.ptr()).part == EntryPart::kValues
+          ? stand_in_behind(values)
+          : nullptr;
+  if (dict == nullptr || !PyCFunction_Check(function.ptr()) || !is_any_set(first) ||
+      !py::str("union").equal(function.attr("__name__"))) {
+    return {};
+  }
+  const std::string name = kMadeFrom + dict->name();
+  if (dict->has_groups()) {
+    const py::list sets = dict->original().attr("values")();
+    if (!std::all_of(sets.begin(), sets.end(), is_any_set)) return {};
+    // CPython copies the first, and updates that with each of the others but itself.
+    py::object united = first.attr("copy")();
+    const Operator& unite = operators()[*operator_named("BitOr", true)];
+    for (const py::handle set : sets) {
+      if (set.is(first)) return {};
+      const py::object updated =
+          is_stand_in(united) || is_stand_in(set) ? update_set(unite, united, set) : py::object();
+      united = updated ? updated
+                       : checked(unite.apply(real_object(united, "union()").ptr(),
+                                             real_object(set, "union()").ptr()));
+    }
+    return united;
+  }
+  return {};
 }
 
 py::object update_set(const Operator& operation, py::handle left, py::handle right) {

@@ -178,8 +178,9 @@ py::object in_any_order_if_sortable(py::handle stand_in) {
   const bool is_view = NativeType<StandInView>::is(object.ptr());
   const StandInView view =
       is_view ? NativeType<StandInView>::of(object.ptr()) : StandInView{object};
-  const HeldEntries::Ptr entries =
-      is_held_list(object) || view.part == EntryPart::kValues ? nullptr : HeldEntries::of(object);
+  const HeldEntries::Ptr entries = is_held_list(view.owner) || view.part == EntryPart::kValues
+                                       ? nullptr
+                                       : HeldEntries::of(object);
   if (!entries || !is_totally_ordered(entries->key_type())) {
     return object;
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "collections/held/held_collection.h"
+#include "collections/held/page_objects.h"
 
 namespace chunkwise {
 
@@ -13,10 +14,15 @@ struct Entry {
   py::object value;
 };
 
+// With only the columns of its entries, and their positions unless they are in order.
+void for_each_page(const HeldCollection& held, const KeySet& keys,
+                   const std::function<void(RecordBatch)>& visit);
+
 class EntryReader {
  public:
   // `scattered` is as for a PageRequest. Pages start at `first_page` rows, and grow.
   EntryReader(HeldCollection::Ptr held, KeySet keys, uint64_t first_page, bool scattered = false);
+  EntryReader(const EntryReader&) = delete;
 
   // Goes to the next row; false at the end. Throws the link's errors.
   bool advance();
@@ -32,13 +38,12 @@ class EntryReader {
 
  private:
   HeldCollection::Ptr held_;
-  Definitions definitions_;
+  PageObjects page_;
   KeySet keys_;
   KeySet unread_;
   uint64_t page_rows_;
   bool scattered_;
-  RecordBatch page_;
-  ColumnBatch view_;
+  const ColumnBatch& view_ = page_.view();
   size_t next_row_ = 0;
 };
 

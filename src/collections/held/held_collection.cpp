@@ -5,8 +5,11 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "base/size_cap.h"
+#include "collections/held/held_remote.h"
+#include "collections/held/page_objects.h"
 #include "collections/held/row_pass.h"
 #include "cpython/objects.h"
+#include "frontend/hooks/table_object.h"
 #include "pass/outlets.h"
 #include "program/value_head.h"
 
@@ -17,17 +20,6 @@ constexpr SizeCap kPageRows{1 << 16};
 
 Type type_in(const RowFormat& format, const std::optional<Packing>& packing) {
   return packing ? type_of(*packing, format.schema) : Type();
-}
-
-void for_each_page(const HeldCollection& held,
-                   const std::function<void(const ColumnBatch&)>& visit) {
-  const Schema& schema = held.format.schema;
-  for (std::optional<Key> from = Key(); from;) {
-    const Page page =
-        held.table->read_page({KeySet(KeyInterval{*from}), schema.all_columns(), kPageRows});
-    visit(page.records.view(schema));
-    from = page.resume;
-  }
 }
 
 void append_encoding(Bytes& out, const Packing& packing, const HeldShape& shape,
@@ -58,29 +50,43 @@ void append_encoding(Bytes& out, const Packing& packing, const HeldShape& shape,
   }
 }
 
-struct Entry {
+struct PlacedEntry {
   int64_t position = 0;
   py::object key;
   py::object value;
 };
 
-std::vector<Entry> read_entries(const HeldCollection& held) {
-  const RowFormat& format = held.format;
-  Definitions definitions{.records = held.records, .classes = held.classes};
-  std::vector<Entry> entries;
-  entries.reserve(held.size());
-  for_each_page(held, [&](const ColumnBatch& batch) {
-    for (size_t row = 0; row < batch.size; ++row) {
-      const auto read = [&](const std::optional<Packing>& packing) {
-        return packing ? to_python(unpack(*packing, format.schema, batch, row), definitions)
-                       : py::object();
-      };
-      entries.push_back({static_cast<const int64_t*>(batch.columns[format.position].values)[row],
-                         read(format.key), read(format.value)});
-    }
-  });
-  if (!held.in_order) std::ranges::sort(entries, {}, &Entry::position);
-  return entries;
+void add_entry(PyObject* container, const py::object& key, const py::object& value) {
+  checked(!key     ? PyList_Append(container, value.ptr())
+          : !value ? PySet_Add(container, key.ptr())
+                   : PyObject_SetItem(container, key.ptr(), value.ptr()));
+}
+
+// <is> notices them. The bytes of a pickle would show them too.
+bool may_share_texts() {
+  TableRun* const run = running();
+  return run != nullptr && (run->has_shared_texts |=
+                            !run->source.has_word("pickle") && !run->source.has_word("marshal"));
+}
+
+// What its object takes at the least.
+uint64_t least_bytes(const Packing& packing, const HeldCollection& held) {
+  constexpr uint64_t kOfNumber = 32;
+  constexpr uint64_t kOfContainer = 48;
+  if (packing.whole.is_union()) return 0;
+  if (packing.column) {
+    const Column& column = held.format.schema.columns[*packing.column];
+    const bool may_be_shared = column.nullable || packing.boxed ||
+                               column.type == ColumnType::kInt ||
+                               column.type == ColumnType::kBool || column.type == ColumnType::kStr;
+    return may_be_shared ? 0 : kOfNumber;
+  }
+  uint64_t bytes = packing.items.empty() || packing.whole.kind == Kind::kObject ? 0 : kOfContainer;
+  for (const Packing& item : packing.whole.kind == Kind::kRecord ? std::span<const Packing>()
+                                                                 : std::span(packing.items)) {
+    bytes += sizeof(PyObject*) + least_bytes(item, held);
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -162,7 +168,8 @@ Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
   bytes.reserve(source->table->table().bytes + items * (1 + sizeof(int64_t)));
   ValueHead{.kind = copy.shape.empty.kind(), .items = static_cast<uint32_t>(items)}.append_to(
       bytes);
-  for_each_page(*source, [&](const ColumnBatch& batch) {
+  for_each_page(*source, KeySet::all(), [&](const RecordBatch& page) {
+    const ColumnBatch batch = page.view(format.schema);
     for (size_t row = 0; row < batch.size; ++row) {
       if (format.key) append_encoding(bytes, *format.key, copy.shape, batch, row);
       if (format.value) append_encoding(bytes, *format.value, copy.shape, batch, row);
@@ -173,16 +180,38 @@ Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
 
 void fill(const HeldCollection& held, py::handle container) {
   CW_PROBE("a held collection was filled");
+  const RowFormat& format = held.format;
+  uint64_t each = format.key ? 4 * sizeof(PyObject*) : sizeof(PyObject*);
+  bool has_boxes = false;
+  for (const std::optional<Packing>& packing : {format.key, format.value}) {
+    if (packing) each += least_bytes(*packing, held);
+    if (packing) for_each_leaf(*packing, [&](const Packing& leaf) { has_boxes |= !!leaf.boxed; });
+  }
+  // Trying would only take long.
+  if (held.size() * each + (has_boxes ? held.table->table().bytes : 0) > HeldRemote::driver_memory)
+    throw std::bad_alloc();
+
   const CollectorPaused paused;
-  const std::vector<Entry> entries = read_entries(held);
-  PyObject* const raw = container.ptr();
   // An emptied set is laid out as a new one, which one that is merely empty need not be.
   if (py::len(container) > 0) container.attr("clear")();
-  for (const auto& [position, key, value] : entries) {
-    const int failed = !key     ? PyList_Append(raw, value.ptr())
-                       : !value ? PySet_Add(raw, key.ptr())
-                                : PyObject_SetItem(raw, key.ptr(), value.ptr());
-    if (failed != 0) throw py::error_already_set();
+  PageObjects objects(format.schema, {.records = held.records, .classes = held.classes},
+                      held.size() > Holding::threshold && may_share_texts());
+  std::vector<PlacedEntry> unordered;
+  for_each_page(held, KeySet::all(), [&](RecordBatch page) {
+    objects.turn_to(std::move(page));
+    const auto* const positions =
+        static_cast<const int64_t*>(objects.view().columns[format.position].values);
+    for (size_t row = 0; row < objects.view().size; ++row) {
+      py::object key = format.key ? objects.make(*format.key, row) : py::object();
+      py::object value = format.value ? objects.make(*format.value, row) : py::object();
+      held.in_order
+          ? add_entry(container.ptr(), key, value)
+          : void(unordered.emplace_back(positions[row], std::move(key), std::move(value)));
+    }
+  });
+  std::ranges::sort(unordered, {}, &PlacedEntry::position);
+  for (const auto& [position, key, value] : unordered) {
+    add_entry(container.ptr(), key, value);
   }
 }
 

@@ -198,8 +198,6 @@ uint64_t HeldRemote::fill_cost() const {
 
 py::object HeldRemote::fill(py::handle collection) {
   if (build_) return build_();
-  // Trying would get the process ended, with no chance to say what for.
-  if (size_ * kLeastBytesPerEntry + bytes() > driver_memory / 4 * 3) throw std::bad_alloc();
   kin_.lend_unwatched(outlet_);
   chunkwise::fill(size_ == rows_.held->size() ? *rows_.held : *whole(), collection);
   return py::reinterpret_borrow<py::object>(collection);
@@ -428,6 +426,32 @@ HeldEntries::Ptr HeldRemote::zipped(std::span<const HeldEntries::Ptr> others) {
   }
   const Key end = key_of_rank(*rows_.held, static_cast<int64_t>(shortest));
   return relative(zipped_lists(lists, KeySet({{}, end})));
+}
+
+HeldEntries::Ptr HeldRemote::column(size_t index, size_t width) {
+  const Packing& row = *rows_.held->format.value;
+  if (row.column || row.whole.kind != Kind::kTuple || row.items.size() != width ||
+      holds_mutables(value_type())) {
+    return nullptr;
+  }
+  const auto part = std::make_shared<HeldCollection>(*rows_.held);
+  part->format.value = row.items[index];
+  const Ptr list = relative(part);
+  std::tie(list->rows_.keys, list->size_, list->first_rank_) =
+      std::tie(rows_.keys, size_, first_rank_);
+  return list;
+}
+
+std::optional<ColumnType> HeldRemote::column_type() const {
+  const Packing& item = *rows_.held->format.value;
+  if (!item.column || item.boxed || !rows_.held->in_order) return std::nullopt;
+  const Column& column = rows_.held->format.schema.columns[*item.column];
+  return column.nullable ? std::nullopt : std::optional(column.type);
+}
+
+void HeldRemote::read_column(const std::function<void(const ColumnView&, size_t rows)>& take) {
+  for_each_page(*rows_.held, rows_.keys,
+                [&](const RecordBatch& page) { take(page.columns[0].view(), page.size); });
 }
 
 HeldEntries::Ptr HeldRemote::list_of_ints(py::handle ints) {

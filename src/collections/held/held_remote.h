@@ -79,6 +79,9 @@ class HeldRemote final : public HeldEntries {
   HeldEntries::Ptr sorted(bool paired, bool reverse) override;
   HeldEntries::Ptr reversed() override;
   HeldEntries::Ptr zipped(std::span<const HeldEntries::Ptr> others) override;
+  HeldEntries::Ptr column(size_t index, size_t width) override;
+  std::optional<ColumnType> column_type() const override;
+  void read_column(const std::function<void(const ColumnView&, size_t rows)>& take) override;
   HeldEntries::Ptr list_of_ints(py::handle ints) override;
 
  private:

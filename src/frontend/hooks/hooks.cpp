@@ -24,6 +24,7 @@
 #include "frontend/hooks/texts.h"
 #include "frontend/hooks/wrappers.h"
 #include "frontend/place.h"
+#include "frontend/remote/arrays.h"
 #include "frontend/remote/hooks.h"
 #include "frontend/scoped.h"
 #include "frontend/source/rare_features.h"
@@ -104,6 +105,8 @@ PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t c
     CW_CHECK(count == 2);
     const py::handle left = arguments[0];
     const py::handle right = arguments[1];
+    if (left.is(right) && current_run().has_shared_texts && PyUnicode_CheckExact(left.ptr()))
+      give_up_model(kCopies);
     if (left.is(right) || Py_TYPE(left.ptr()) != Py_TYPE(right.ptr())) {
       return py::bool_(left.is(right));
     }
@@ -214,6 +217,11 @@ class HookedCall {
     const py::object source = arguments_[0];
     const bool is_head = PyLong_CheckExact(use.ptr()) &&
                          !current_run().banned.contains(kSortedHead) && !has_summary(source);
+    if (const StandIn* const dict = StandIn::of(source);
+        dict != nullptr && dict->has_groups() && name_ == Operation::kDict &&
+        arguments_.size() == 1 && keywords_.empty() && !held_as_.is_none()) {
+      return StandIn::of_groups(function_(dict->original()), dict->name());
+    }
     if (is_head || (use.ptr() == Py_Ellipsis && run_for_use(use)) || !draws_on_table(source) ||
         current_run().banned.contains(kStandIns)) {
       return {};
@@ -363,26 +371,40 @@ py::object call_as_it_stands(PyObject* function, Stack arguments, PyObject* name
                                                                        : call());
 }
 
+// list(items), which may be left in the cluster as `name`.
+py::object list_of(PyObject* items, py::handle name) {
+  return HookedCall(py::type::of(py::list()), {&items, 1}, nullptr, name).run(py::none());
+}
+
 PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count, PyObject* names) {
   const Stack arguments(all + 2, count - 2);
   const auto involves_table = [](PyObject* argument) {
     return draws_on_table(argument) || NativeType<Table>::is(argument) || is_stand_in(argument);
   };
+  const auto again_with = [&](const py::object& argument, Py_ssize_t place) {
+    std::vector<PyObject*> with(all,
+                                all + count + (names != nullptr ? PyTuple_GET_SIZE(names) : 0));
+    with[place] = argument.ptr();
+    return py::reinterpret_steal<py::object>(call_hooked(held_as, with.data(), count, names));
+  };
   return for_python([&] {
-    if (count == 3 && wraps_table(all[2]) && only_iterates(all[1], all[2])) {
-      if (const py::object iterator = opened_if_own(all[2]); iterator.ptr() != all[2]) {
-        std::vector<PyObject*> with(all,
-                                    all + count + (names != nullptr ? PyTuple_GET_SIZE(names) : 0));
-        with[2] = iterator.ptr();
-        return py::reinterpret_steal<py::object>(call_hooked(held_as, with.data(), count, names));
-      }
+    PyObject* const last = arguments.back();
+    if (count <= 4 && wraps_table(last) && only_iterates(all[1], last, count - 3)) {
+      if (const py::object iterator = opened_if_own(last); iterator.ptr() != last)
+        return again_with(iterator, count - 1);
     }
     if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object())
       return pairs;
     if (py::object result = call_by_position(all[1], arguments, names, PyUnicode_Check(all[0])))
       return result;
+    if (const py::object array = array_for(all[1], arguments, names)) return again_with(array, 2);
     if (std::ranges::none_of(arguments, involves_table) || current_run().rare_feature) {
       return call_as_it_stands(all[1], arguments, names);
+    }
+    if (all[1] == reinterpret_cast<PyObject*>(&PyTuple_Type) && count == 3 && names == nullptr) {
+      if (NativeType<StandInView>::is(all[2]) && NativeType<StandInView>::of(all[2]).is_tuple)
+        return py::reinterpret_borrow<py::object>(all[2]);
+      if (held_as != Py_None && draws_on_table(all[2])) return as_tuple(list_of(all[2], held_as));
     }
     try {
       return HookedCall(all[1], arguments, names, held_as).run(all[0]);
@@ -400,16 +422,41 @@ PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count
   return call_hooked(Py_None, all, count, names);
 }
 
+// `function(*items)`. If `width` is not zero, the result is unpacked to that many targets.
+PyObject* hook_starred(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count) {
+  return for_python([&] {
+    CW_CHECK(count == 3);
+    const py::handle function = all[0];
+    auto items = py::reinterpret_borrow<py::object>(all[1]);
+    const size_t width = PyLong_AsSize_t(all[2]);
+    if (width > 0 && function.ptr() == reinterpret_cast<PyObject*>(&PyZip_Type) &&
+        draws_on_table(items)) {
+      items = list_of(items.ptr(), py::str("the rows for zip()"));
+      if (py::object columns = columns_in_cluster(items, width)) return columns;
+    }
+    if (py::object united = width == 0 ? union_of_all(function, items) : py::object())
+      return united;
+    return Models::get().helper("call_starred")(function, real_object(items, "a call"));
+  });
+}
+
 PyObject* hook_hold(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
   return call_hooked(all[0], all + 1, count - 1, names);
 }
 
 }  // namespace
 
+py::object call_with_models(py::handle function, std::span<PyObject* const> arguments) {
+  std::vector<PyObject*> all = {Py_None, function.ptr()};
+  all.insert(all.end(), arguments.begin(), arguments.end());
+  return checked(call_hooked(Py_None, all.data(), std::ssize(all), nullptr));
+}
+
 py::dict hooked_builtins() {
   static std::array hooks = {method<hook_loop>("<loop>", METH_FASTCALL),
                              method<hook_call>("<call>", METH_FASTCALL | METH_KEYWORDS),
                              method<hook_hold>("<hold>", METH_FASTCALL | METH_KEYWORDS),
+                             method<hook_starred>("<starred>", METH_FASTCALL),
                              method<hook_is>("<is>", METH_FASTCALL),
                              method<hook_score>(kScoreHook, METH_FASTCALL),
                              method<hook_id>("id", METH_O),

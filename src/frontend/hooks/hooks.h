@@ -69,6 +69,9 @@ class JobTable {
 // Whether `object` is the table or an iterator that seems to read it. A wrong guess costs speed.
 bool draws_on_table(py::handle object);
 
+// As <call> would make it. Any stand-in that no model takes is filled, and the result is real.
+py::object call_with_models(py::handle function, std::span<PyObject* const> arguments);
+
 // A copy of Python's built-ins, with the hooks.
 py::dict hooked_builtins();
 

@@ -59,6 +59,7 @@ struct TableRun {
   py::object offered;                                          // Between <offer> and <take>.
   py::dict identified;  // The records that id() was given, kept so that no other gets their ids.
   bool may_hold_copies = false;      // Of immutable values, made by a pass.
+  bool has_shared_texts = false;     // Equal strs that CPython might keep apart are one object.
   uint64_t early_keys_approved = 0;  // How often a sort's keys proved safe to take early.
 
   std::unordered_set<StandIn*> stand_ins;  // The living ones.

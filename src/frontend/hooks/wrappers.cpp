@@ -26,17 +26,18 @@ py::object opened_if_own(py::handle iterable) {
   return iterator;
 }
 
-bool only_iterates(py::handle function, py::handle argument) {
+bool only_iterates(py::handle function, py::handle argument, size_t before) {
   py::object receiver;
   const std::string name = model_name(function, receiver);
+  if (before > 0) return among(name, {"builtins.map", "builtins.filter"});
   // These two ask for its length first.
   if (among(name, {"builtins.list", "builtins.sorted"})) {
     const py::handle type = py::type::handle_of(argument);
     return !find_member(type, "__len__") && !find_member(type, "__length_hint__");
   }
-  return among(name,
-               {"builtins.sum", "builtins.any", "builtins.all", "builtins.min", "builtins.max",
-                "builtins.set", "builtins.enumerate", "collections.Counter", "math.fsum"});
+  return among(name, {"builtins.sum", "builtins.any", "builtins.all", "builtins.min",
+                      "builtins.max", "builtins.set", "builtins.enumerate", "collections.Counter",
+                      "math.fsum", "itertools.groupby"});
 }
 
 }  // namespace chunkwise

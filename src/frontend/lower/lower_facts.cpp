@@ -12,9 +12,8 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "frontend/source/scopes.h"
-#include "frontend/uses/entry_uses.h"
 #include "frontend/uses/liveness.h"
-#include "frontend/uses/order_uses.h"
+#include "frontend/uses/proof.h"
 
 namespace chunkwise {
 namespace {
@@ -29,18 +28,6 @@ OrderHolder holder_of(ClassFlow& flow, VariableIndex variable, const Value& valu
     return !is_dict && flow.is_flat_below(variable, 0) ? OrderHolder::kFlat : OrderHolder::kUnknown;
   if (!flow.has_flat_keys(variable)) return OrderHolder::kUnknown;
   return flow.is_flat_below(variable, 1) ? OrderHolder::kDictOfFlat : OrderHolder::kDict;
-}
-
-// Whether a call of the function gives its local one value at most.
-bool is_bound_once(const Node& function, const std::string& name) {
-  bool repeats = false;
-  walk(function, [&](const Node& node) {
-    repeats = repeats || (node.is_loop() && count_bindings(node, name) > 0);
-    return !repeats;
-  });
-  const bool is_parameter = std::ranges::count(signature_of(function).names, name) > 0;
-  return !repeats && !function.scope->written_inside.contains(name) &&
-         count_bindings(function, name) == (is_parameter ? 0 : 1);
 }
 
 // Whether the variable is a local that only has its items got and set, from the statement with the
@@ -210,9 +197,29 @@ Value Lowerer::with_factories(const Value& value) {
   return Value::of_items(value.kind(), std::move(items), value.number());
 }
 
+// As `d` does in `return sum(d[t.account].step(t) for t in txns)`.
+bool Lowerer::ends_with_expression(VariableIndex index) {
+  if (nest_.size() < 2 || !Models::get().holds(*nest_.back().loop)) return false;
+  const Activation& inner = *std::next(activations_.begin(), std::ssize(nest_) - 2);
+  const Place& place = result_.places[index];
+  const std::string& name = program_.variables[index].name;
+  py::object caller = nest_.back().frame;
+  while (caller && source_.home_of(caller) == nullptr) {
+    caller = caller_of(caller);
+  }
+  return inner.function->is_comprehension() && !inner.more_may_follow &&
+         !may_yield_after(*inner.loop) && caller && place.is_cell() &&
+         Place::in_frame(caller, name) == place && !assumptions_.closed_over.contains(place) &&
+         source_.definition_of(caller.attr("f_code")) == &inner.function->enclosing_scope() &&
+         is_last_reader(*inner.function, name, caller, source_) &&
+         expect_no_other_reader(inner, index);
+}
+
 void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
   const Activation* frame = origins_[index].frame;
   VariableFacts& facts = result_.lowered.facts[index];
+  if (frame == nullptr && !facts.elements_escape && ends_with_expression(index))
+    facts.used_after = facts.layout_seen = false;
   // A loop that is run whole hands a held set back as a real one.
   const auto spot = result_.spots.find(index);
   const bool is_sole_held_set = rest_ != nullptr && facts.held &&
@@ -228,18 +235,24 @@ void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
       !expect_no_other_reader(*frame, index))
     return;
   facts.used_after = read_after(*frame->loop, name);
-  facts.leaders = find_leaders(index);
-  const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
   const bool rebound = assumptions_.assigned.contains(result_.places[index]);
+  const py::object object = result_.places[index].get();
+  const Subject subject{object, holder_of(flow, index, facts.value, rebound),
+                        flow.survey().has_sortable_sets(index)};
+  const bool is_counted = frame->frame.is(nest_.back().frame) &&
+                          Models::get().holds(*frame->function) &&
+                          frame->function->word("name") == "to_counter";
+  const Seen seen = seen_after(*frame->loop, name, frame->frame, subject, source_);
+  facts.layout_seen = facts.used_after && seen.order;
+  // These two need a pass that makes all of the dict.
+  if (facts.value.kind() < Kind::kDict || facts.value.kind() > Kind::kDefaultDict ||
+      facts.value.items().size() > 1) {
+    return;
+  }
+  facts.leaders =
+      is_counted ? seen_of_result(caller_of(frame->frame), subject, source_).leaders : seen.leaders;
   facts.values_measured = assumptions_.closes_groups && facts.used_after && !rebound &&
-                          facts.value.kind() >= Kind::kDict &&
-                          facts.value.kind() <= Kind::kDefaultDict &&
-                          facts.value.items().size() <= 1 && !Models::get().holds(*frame->loop) &&
-                          values_only_measured(*frame->loop, name, resolve);
-  facts.layout_seen =
-      facts.used_after &&
-      order_seen_after(*frame->loop, name, holder_of(flow, index, facts.value, rebound),
-                       flow.survey().has_sortable_sets(index), source_, resolve);
+                          !Models::get().holds(*frame->loop) && !seen.values;
 }
 
 void Lowerer::describe_model_lists() {
@@ -260,26 +273,6 @@ void Lowerer::describe_model_lists() {
     result_.lowered.facts[index].best_only = best;
     result_.lowered.facts[index].is_summarised = name == "summaries";
   }
-}
-
-// The library's name for `f` or `module.f`, where that is a global or a local that keeps its value.
-std::string Lowerer::library_callee(const Activation& frame, const Node& callee) {
-  const Node& root = callee.kind == Syntax::kAttribute ? callee.at("value") : callee;
-  if (root.kind != Syntax::kName) return "";
-  const std::string& name = root.word("id");
-  const Node* owner = owner_of(name, root.enclosing_scope());
-  py::object object;
-  if (owner == nullptr && !source_.declares_global(name)) {
-    object = Place::in_dict(frame.globals, name).get();
-    if (!object) object = Place::in_dict(frame.builtins, name).get();
-  } else if (owner == frame.function && is_bound_once(*owner, name)) {
-    object = Place::in_frame(frame.frame, name)->get();
-  }
-  if (object && &root != &callee) {
-    if (!PyModule_Check(object.ptr())) return "";
-    object = py::getattr(object, callee.word("attr").c_str(), py::handle());
-  }
-  return object ? library_name(object).value_or("") : "";
 }
 
 }  // namespace chunkwise

@@ -152,10 +152,9 @@ class Lowerer {
   Value with_factories(const Value& value);
 
   void describe_uses(ClassFlow& flow);
+  bool ends_with_expression(VariableIndex index);
   void describe_uses(VariableIndex index, ClassFlow& flow);
-  Leaders find_leaders(VariableIndex index);
   void describe_model_lists();
-  std::string library_callee(const Activation& frame, const Node& callee);
   Sight sight_of_keys(VariableIndex index) const;
 
   // lower_guesses.cpp

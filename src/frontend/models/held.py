@@ -108,6 +108,10 @@ def subtracted_counts(left: Any, right: Any, lefts: Items, rights: Items) -> Any
     return items
 
 
+def call_starred(function: Function, arguments: Items) -> Any:
+    return function(*arguments)
+
+
 def count_missing(iterable: Items, other: Any) -> int:
     count = 0
     for item in iterable:

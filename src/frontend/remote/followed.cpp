@@ -7,6 +7,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
 #include "frontend/text_of.h"
+#include "frontend/uses/known_names.h"
 
 namespace chunkwise {
 namespace {
@@ -72,15 +73,9 @@ bool only_stores_fields(py::handle type, const Node& call) {
 // Among the calls and attributes that the flow followed a result to, the one that is running.
 const Node* running_among(Nodes callers, py::handle frame) {
   const Node* const home = current_run().source.home_of(frame);
-  auto* const raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
-  const py::object code = checked(reinterpret_cast<PyObject*>(PyFrame_GetCode(raw)));
-  int start = 0;
-  int line = 0;
-  int column = 0;
-  PyCode_Addr2Location(reinterpret_cast<PyCodeObject*>(code.ptr()), PyFrame_GetLasti(raw), &start,
-                       &start, &line, &column);
+  const auto end = end_of_running(frame);
   const auto found = std::ranges::find_if(callers, [&](const Node* each) {
-    return std::cmp_equal(each->end_line, line) && std::cmp_equal(each->end_column, column) &&
+    return std::pair(each->end_line, each->end_column) == end &&
            home_of(each->enclosing_scope()) == home;
   });
   return home != nullptr && found != callers.end() ? *found : nullptr;

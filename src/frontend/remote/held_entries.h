@@ -54,6 +54,11 @@ class HeldEntries : public Remote {
   virtual Ptr reversed() = 0;
   // The tuples that zip() gives. Null unless all items are immutable.
   virtual Ptr zipped(std::span<const Ptr> others) = 0;
+  // Item `index` of each. Null unless all are immutable tuples of that `width`.
+  virtual Ptr column(size_t index, size_t width) = 0;
+  // None unless all items lie in one typed column, and none of them can be None.
+  virtual std::optional<ColumnType> column_type() const = 0;
+  virtual void read_column(const std::function<void(const ColumnView&, size_t rows)>& take) = 0;
   // A list that lies beside this one. There is at least one, and each fits a word.
   virtual Ptr list_of_ints(py::handle ints) = 0;
 

@@ -9,6 +9,7 @@
 #include "cpython/record_dicts.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
+#include "frontend/remote/arrays.h"
 #include "frontend/remote/followed.h"
 #include "frontend/remote/holders.h"
 #include "frontend/remote/operators.h"
@@ -125,11 +126,16 @@ PyObject* call_on_real(PyObject* site, PyObject* const* all, Py_ssize_t count, P
   PyObject* const callee = PyTuple_GET_ITEM(site, 0);
   const std::span given(all, count + (names != nullptr ? PyTuple_GET_SIZE(names) : 0));
   return for_python([&] {
+    // The flow cannot tell which function a parameter or a table of functions has.
+    if (count == 1 && names == nullptr && is_stand_in(all[0]) && library_name(callee))
+      return call_with_models(callee, given);
     std::vector<py::object> reals;
     std::vector<PyObject*> arguments;
     if (std::ranges::any_of(given, [](PyObject* each) { return has_stand_in(each); }) &&
         !are_fields_followed(callee, PyLong_AsSize_t(PyTuple_GET_ITEM(site, 1)))) {
-      for (PyObject* argument : given) {
+      if (py::object array = array_for(callee, given.first(count), names))
+        arguments.push_back(reals.emplace_back(std::move(array)).ptr());
+      for (PyObject* argument : given.subspan(reals.size())) {
         arguments.push_back(reals.emplace_back(real_throughout(argument, "a call")).ptr());
       }
     }

@@ -7,9 +7,9 @@
 //   <store>(v, c, .., k)  c[k] = v, and <append> likewise; behind <real> unless c is small, and
 //                         only the variable that the flow knows of has it
 //   <kind>(x)             an object of the type that x stands for
-//   <result>(x)           x, behind <real> if it is returned to a call that the flow did not follow
-//   it to <callee>(f, call)     f if the flow followed the call's arguments into it; else f behind
-//   <real> <opened>(o)           o, with its attributes filled, for `vars` and the like
+//   <result>(x)           x, behind <real> if it is returned to a call that was not followed
+//   <callee>(f, call)     f if the call's arguments were followed into it; else f behind <real>
+//   <opened>(o)           o, with its attributes filled, for `vars` and the like
 //   <exposed>(o)          o, with all that it reaches filled, for `asdict` and the like
 //   <owner>(o).a = x      o.a = x, behind <real> unless only followed code can read o.a
 //   <groups>(d.items())   for a dict of groups, its view with the stand-ins left in

@@ -16,7 +16,7 @@ namespace chunkwise {
 // What a loop takes from each entry. A set's members and a list's items are its keys.
 enum class EntryPart : uint8_t { kKeys, kValues, kItems };
 
-// The keys, values or items of a stand-in.
+// The keys, values or items of a stand-in; or a tuple of the items of a list that only this holds.
 struct StandInView {
   static constexpr const char* kName = "chunkwise.collection_view";
   static std::vector<PyType_Slot> slots();
@@ -24,7 +24,8 @@ struct StandInView {
   py::object owner;
   EntryPart part = EntryPart::kKeys;
   bool any_order = false;  // Only the models get such a one.
-  py::object real;         // Once it has been needed, so that it is one object.
+  bool is_tuple = false;
+  py::object real;  // Once it has been needed, so that it is one object.
 };
 
 // What the job has done to remote entries since they were made. A list's keys are its indexes.

@@ -69,10 +69,7 @@ py::handle StandIn::fill(std::string_view why, std::string_view advice) {
   build();
   const bool is_far = !remote_->is_in_driver();
   if (is_far) CW_PROBE("frontend.stand_in_filled");
-  const auto line = position_of({}, current_run().source).line;
-  const MemoryUse use(fmt::format("{}`{}` must be brought to one node for {} ({})",
-                                  line > 0 ? fmt::format("at line {}, ", line) : "", name_, why,
-                                  advice));
+  const MemoryUse use(must_be_brought(name_, why, advice));
   try {
     original_ = std::shared_ptr(remote_)->fill(original_);
     apply_overlay();
@@ -312,14 +309,26 @@ py::object real_object(py::handle object, std::string_view why) {
   StandInView& view = NativeType<StandInView>::of(object.ptr());
   if (view.real) return view.real;
   py::object whole = real_object(view.owner, why);
+  if (view.is_tuple) return view.real = checked(PyList_AsTuple(whole.ptr()));
   if (!PyDict_Check(whole.ptr())) return whole;
   return view.real = whole.attr(kMethods.at(static_cast<size_t>(view.part)))();
+}
+
+py::object as_tuple(py::handle list) {
+  if (!is_held_list(list)) return checked(PyList_AsTuple(real_object(list, "").ptr()));
+  return NativeType<StandInView>::make({.owner = borrowed(list), .is_tuple = true});
 }
 
 py::handle unless_filled(py::handle object) {
   if (!NativeType<StandIn>::is(object.ptr())) return object;
   const StandIn& stand_in = NativeType<StandIn>::of(object.ptr());
   return stand_in.is_filled() ? stand_in.original() : object;
+}
+
+std::string must_be_brought(std::string_view name, std::string_view why, std::string_view advice) {
+  const auto line = position_of({}, current_run().source).line;
+  return fmt::format("{}`{}` must be brought to one node for {} ({})",
+                     line > 0 ? fmt::format("at line {}, ", line) : "", name, why, advice);
 }
 
 void note_collection(const std::string& name, std::string text) {

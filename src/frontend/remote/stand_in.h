@@ -148,8 +148,14 @@ StandIn* stand_in_behind(py::handle object);
 // The object itself, or what it stands for. `why` is as for StandIn::fill.
 py::object real_object(py::handle object, std::string_view why);
 
+// For a list, or its stand-in, that nothing else holds.
+py::object as_tuple(py::handle list);
+
 // The object itself, or the collection that it has been filled with and keeps alive.
 py::handle unless_filled(py::handle object);
+
+// For a MemoryUse, at the line that is running.
+std::string must_be_brought(std::string_view name, std::string_view why, std::string_view advice);
 
 // For the receipt, at the line that is running.
 void note_collection(const std::string& name, std::string text);

@@ -282,6 +282,15 @@ int view_contains(PyObject* self, PyObject* item) {
   return PySequence_Contains(real_object(self, "a search").ptr(), item);
 }
 
+PyObject* item_of_view(PyObject* self, PyObject* index) {
+  if (view(self).is_tuple && !view(self).real && PyLong_CheckExact(index)) {
+    const Py_ssize_t at = PyNumber_AsSsize_t(index, nullptr);
+    const Py_ssize_t size = length_of_view(self);
+    if (at >= -size && at < size) return get_item(view(self).owner.ptr(), index);
+  }
+  return on_real_objects<PyObject_GetItem>(self, index);
+}
+
 int set_item_of_view(PyObject* self, PyObject* index, PyObject* value) {
   const py::object real = real_object(self, "a change to its view");
   return value != nullptr ? PyObject_SetItem(real.ptr(), index, value)
@@ -306,11 +315,10 @@ std::vector<PyType_Slot> StandIn::slots() {
 }
 
 std::vector<PyType_Slot> StandInView::slots() {
-  return with_common_slots({slot<on_real_objects<PyObject_GetItem>>(Py_mp_subscript),
-                            slot<set_item_of_view>(Py_mp_ass_subscript),
-                            slot<view_contains>(Py_sq_contains), slot<length_of_view>(Py_mp_length),
-                            slot<iterate_view>(Py_tp_iter),
-                            slot<attribute_of_view>(Py_tp_getattro)});
+  return with_common_slots(
+      {slot<item_of_view>(Py_mp_subscript), slot<set_item_of_view>(Py_mp_ass_subscript),
+       slot<view_contains>(Py_sq_contains), slot<length_of_view>(Py_mp_length),
+       slot<iterate_view>(Py_tp_iter), slot<attribute_of_view>(Py_tp_getattro)});
 }
 
 }  // namespace chunkwise

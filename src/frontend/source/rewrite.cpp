@@ -83,6 +83,11 @@ class Rewriter {
         node.parent->kind != Syntax::kAugAssign && flow_.attributes().contains(node.word("attr"))) {
       object.attr("value") = call("<owner>", object, py::object(object.attr("value")));
     }
+    if (node.kind == Syntax::kCall && has_star(node.list("args")) && flow_.takes_stand_in(node)) {
+      return call("<starred>", object, py::object(object.attr("func")),
+                  py::object(object.attr("args")[py::int_(0)].attr("value")),
+                  make("Constant", object, unzipped_width(node)));
+    }
     if (node.kind == Syntax::kCall && !is_update(*node.parent)) hook_call(object, node);
     if (node.kind != Syntax::kCall && flow_.takes_stand_in(node)) return operation(object, node);
     if (may_be_stretch(node)) {

@@ -73,6 +73,16 @@ std::optional<Store> store_in(const Node& statement) {
   return name.kind == Syntax::kName && is_plain ? std::optional(store) : std::nullopt;
 }
 
+size_t unzipped_width(const Node& call) {
+  const Nodes targets = call.parent->list("targets");
+  const bool fits = call.kind == Syntax::kCall && call.at("func").is_name("zip") &&
+                    call.list("args").size() == 1 && has_star(call.list("args")) &&
+                    call.child("keywords") == nullptr && call.role == "value" &&
+                    targets.size() == 1 && !has_star(targets[0]->list("elts")) &&
+                    targets[0]->list("elts").size() <= kSmallContainer;
+  return fits ? targets[0]->list("elts").size() : 0;
+}
+
 CollectionFlow::CollectionFlow(SyntaxTrees trees, const std::vector<std::string>& names,
                                const Names& modelled)
     : trees_(std::move(trees)), modelled_(modelled), variables_(trees_), callees_(trees_, names) {

@@ -61,6 +61,9 @@ struct Store {
 };
 std::optional<Store> store_in(const Node& statement);
 
+// For the call in `a, b = zip(*rows)`, the number of targets. Otherwise zero.
+size_t unzipped_width(const Node& call);
+
 // What one walk has found.
 struct Trace {
   std::map<SourceVariable, Paths> variables;

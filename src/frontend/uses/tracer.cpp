@@ -19,7 +19,7 @@ std::string spelling_of(const Node& node) {
 }
 
 bool collects(std::string_view name) {
-  return among(name, {"list", "set", "dict", "Counter", "sorted", "fromkeys"});
+  return among(name, {"list", "set", "dict", "Counter", "sorted", "fromkeys", "tuple"});
 }
 
 Tracer::Shape Tracer::Shape::within(Part part) const {
@@ -34,8 +34,11 @@ void Tracer::start_at(const Node& node) {
   if ((gathers && may_be_table(node.at("iter"))) ||
       (collects(callee) && is_hooked_call(node, job_.modelled_))) {
     reach(node, {kStandIn});
-  } else if (gathers || collects(callee) || callee == "defaultdict" || node.kind == Syntax::kDict ||
-             node.kind == Syntax::kSet ||
+  } else if (unzipped_width(node) > 0) {
+    trace.takers.insert(&node);
+    reach(node, Shape{kStandIn}.within({.position = Part::kAnywhere}));
+  } else if (gathers || (collects(callee) && callee != "tuple") || callee == "defaultdict" ||
+             node.kind == Syntax::kDict || node.kind == Syntax::kSet ||
              (node.kind == Syntax::kList && node.word("ctx") == "Load")) {
     reach(node, {kFresh});
   } else if (node.kind == Syntax::kAnnAssign && node.enclosing_scope().kind == Syntax::kClassDef) {

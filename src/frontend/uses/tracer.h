@@ -81,7 +81,10 @@ class Tracer {
   bool follow_comparison(const Node& value);
   bool follow_method(const Node& attribute, Marks marks);
   void follow_groups(const Node& view, bool with_keys, Marks marks);
-  bool follow_into_library(const Node& call);
+  bool follow_each(const Node& items, const Shape& item);
+  bool follow_starred(const Node& call);
+  bool follow_into_unknown(const Node& call);
+  bool follow_into_library(const Node& call, Marks marks);
   bool follow_into_builtin(const Node& value);
   void reach_element(const Node& element, Marks marks);
   void note_rank(Use use);

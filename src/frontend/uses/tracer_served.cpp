@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "frontend/remote/arrays.h"
 #include "frontend/remote/operators.h"
 #include "frontend/scoped.h"
 #include "frontend/source/scopes.h"
@@ -55,7 +56,10 @@ bool Tracer::is_served(const Node& value, Marks marks) {
       return note(Use::kWhole);
     case Syntax::kCall:
       return value.role == "args" &&
-             (follow_update_call(user) || follow_into_builtin(value) || follow_into_library(user));
+             (follow_update_call(user) || follow_into_builtin(value) ||
+              follow_into_library(user, marks) || follow_into_unknown(user));
+    case Syntax::kStarred:
+      return follow_starred(*user.parent);
     default:
       return false;
   }
@@ -129,7 +133,7 @@ bool Tracer::follow_method(const Node& attribute, Marks marks) {
   if (name == Operation::kSort) note_rank(Use::kSort);
   if (among(name, {"items", "values", "keys", "copy", "union", "intersection", "most_common",
                    "difference", "symmetric_difference"})) {
-    reach(call, {kStandIn});
+    reach(call, {name == Operation::kCopy ? marks : kStandIn});
   }
   if ((marks & kNests) == 0) return true;
   if (name == Operation::kGet || name == Operation::kSetDefault || name == Operation::kPop ||
@@ -143,21 +147,76 @@ bool Tracer::follow_method(const Node& attribute, Marks marks) {
 
 // A loop over a dict's values, with or without their keys, may be given stand-ins for them.
 void Tracer::follow_groups(const Node& view, bool with_keys, Marks marks) {
-  const Node& call = *view.parent;
-  const bool sorted = with_keys && view.role == "args" && call.kind == Syntax::kCall &&
-                      call.at("func").is_name("sorted") && call.fields.size() == 2 &&
-                      call.list("args").size() == 1;
-  const Node& source = sorted ? call : view;
-  if (source.role != "iter" || source.parent->kind == Syntax::kOther) return;
-  const Node& loop = source.parent->scope ? source.parent->at("body") : *source.parent;
-  const Node* target = loop.child("target");
-  if (with_keys) {
-    const Nodes pair = target->list("elts");
-    target = pair.size() == 2 && !has_star(pair) ? pair[1] : nullptr;
-  }
+  const Shape value{marks_inside(marks)};
   const Scoped inside(is_in_value_, true);
-  if (target != nullptr && is_local(*target) && bind(*target, {marks_inside(marks)}))
+  if (follow_each(view, with_keys ? value.within({.position = 1}) : value))
     trace.hooks.emplace(&view, FlowHook::kGroups);
+}
+
+// Whether the items of an iterable, which have this shape, go only where they can be followed.
+bool Tracer::follow_each(const Node& items, const Shape& item) {
+  const Node& user = *items.parent;
+  if (items.role == "iter") {
+    const Node* const target = user.kind != Syntax::kOther
+                                   ? (user.scope ? user.at("body") : user).child("target")
+                                   : nullptr;
+    if (target == nullptr) return false;
+    bool are_locals = true;
+    walk(*target, [&](const Node& part) {
+      return are_locals &= part.kind == Syntax::kTuple || is_local(part);
+    });
+    return are_locals && bind(*target, item);
+  }
+  if (user.kind == Syntax::kSubscript) {
+    return items.role == "value" && user.word("ctx") == "Load" &&
+           user.at("slice").kind == Syntax::kSlice && follow_each(user, item);
+  }
+  if (user.kind != Syntax::kCall || items.role != "args" ||
+      !job_.callees_.is_builtin(user.at("func"))) {
+    return false;
+  }
+  const auto is_len = [&](const Node& function) {
+    return function.is_name("len") && job_.callees_.is_builtin(function);
+  };
+  const std::string& name = user.at("func").word("id");
+  const Nodes given = user.list("args");
+  if (name == "map") return given.size() == 2 && is_len(*given[0]);
+  const auto follows = [&](const Node* keyword) {
+    const Node& key = keyword->at("value");
+    if (keyword->word("arg") != "key") return among(keyword->word("arg"), {"reverse", "start"});
+    if (key.kind != Syntax::kLambda) return is_len(key);
+    const Signature signature = signature_of(key);
+    return signature.positional > 0 &&
+           bind(job_.variables_.local(*home_of(key), signature.names[0]), item);
+  };
+  if (given.size() != 1 || !among(name, {"sorted", "list", "enumerate", "max", "min"}) ||
+      !std::ranges::all_of(user.list("keywords"), follows)) {
+    return false;
+  }
+  if (name == "max" || name == "min") return reach(user, item), true;
+  return follow_each(user, name == "enumerate" ? item.within({.position = 1}) : item);
+}
+
+// The call's only argument is a stand-in with a star.
+bool Tracer::follow_starred(const Node& call) {
+  if (call.kind != Syntax::kCall || call.list("args").size() != 1 || call.child("keywords") ||
+      (unzipped_width(call) == 0 && receiver_of(call, "union") == nullptr)) {
+    return false;
+  }
+  trace.takers.insert(&call);
+  if (unzipped_width(call) == 0) reach(call, {kStandIn});
+  return note(Use::kWhole);
+}
+
+// <callee> gives it to a model if a variable turns out to have such a function, or makes an array.
+bool Tracer::follow_into_unknown(const Node& call) {
+  const Node& function = call.at("func");
+  if (job_.callees_.is_librarys(function) ? !may_take_array(last_name(function))
+                                          : function.kind == Syntax::kAttribute) {
+    return false;
+  }
+  trace.hooks.emplace(&function, FlowHook::kCallee);
+  return note(Use::kWhole);
 }
 
 bool Tracer::follow_into_builtin(const Node& value) {
@@ -181,7 +240,7 @@ bool Tracer::follow_into_builtin(const Node& value) {
   return true;
 }
 
-bool Tracer::follow_into_library(const Node& call) {
+bool Tracer::follow_into_library(const Node& call, Marks marks) {
   const std::string_view name = last_name(call.at("func"));
   const bool compares = (name == "min" || name == "max") && call.list("args").size() > 1;
   if (has_star(call.list("args")) || compares) return false;
@@ -193,7 +252,9 @@ bool Tracer::follow_into_library(const Node& call) {
     if (takes_ranks || name == "sorted") note_rank(Use::kSort);
     if (takes_ranks) note(Use::kIndex);
     if (name == "nlargest" || name == "nsmallest") note(Use::kSelect);
-    if (collects(name) || set_operator_of(name)) reach(call, {kStandIn});
+    // dict() shares the values that are stand-ins.
+    const bool may_be_dict = name == "dict" || !job_.callees_.is_builtin(call.at("func"));
+    if (collects(name) || set_operator_of(name)) reach(call, {may_be_dict ? marks : kStandIn});
   } else {
     return false;
   }

@@ -43,6 +43,7 @@ class ReplayingLink final : public JobLink {
   JobNeeds needs() const override { return reader_.needs(); }
   void note_uncut_state(bool begins) override { reader_.note_uncut_state(begins); }
   void note_loop(const LoopPlace& loop) override;
+  void note_printed(const PrintedLines& lines) override { reader_.note_printed(lines); }
   bool should_pause(Duration computed) override {
     return is_live_ && reader_.should_pause(computed);
   }

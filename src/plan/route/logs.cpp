@@ -105,6 +105,13 @@ IndexSet variables_in(const Function& function) {
   return variables;
 }
 
+bool is_new_list(const Loop& loop, VariableIndex variable) {
+  const VariableFacts& facts = loop.facts[variable];
+  return loop.depth == 0 && variable < loop.given_variables && !loop.homes[variable] &&
+         facts.shares_with.empty() && !facts.best_only && !facts.is_summarised &&
+         facts.value.kind() == Kind::kList && facts.value.items().empty();
+}
+
 std::vector<Log> find_logs(const Split& split, const IndexSet& state, const IndexSet& excluded) {
   const Loop& loop = split.loop;
   // Code that calls a function is logged, with all that the function uses. So no fold has a part.
@@ -147,7 +154,8 @@ std::vector<Log> find_logs(const Split& split, const IndexSet& state, const Inde
     log.is_large = loop.facts[log.variables[0]].is_large;
     log.must_stay |= log.is_large;
     if (variables.intersects(excluded)) log.sinks.clear();
-    if (log.must_stay || !log.is_folded || std::ranges::all_of(variables, may_hold)) {
+    if (log.must_stay || !log.is_folded || std::ranges::all_of(variables, may_hold) ||
+        (variables.size() == 1 && is_new_list(loop, log.variables[0]))) {
       logs.push_back(std::move(log));
     }
   }

@@ -46,6 +46,9 @@ bool needs_each_addend(const Sink& sink, const Function& handler);
 // Whether such a value may hold a function or a class, which only its own program can name.
 bool holds_code(const Type& type);
 
+// An empty list of the job's. Even if it cannot stay, its rows come far faster than its calls.
+bool is_new_list(const Loop& loop, VariableIndex variable);
+
 // Those that could gain from staying in the cluster, and those that have to. `excluded` are the
 // variables that the driver changes after the replay.
 std::vector<Log> find_logs(const Split& split, const IndexSet& state, const IndexSet& excluded);

@@ -169,8 +169,8 @@ class Router {
   bool is_list() const {
     const VariableFacts& facts = loop_.facts[log_.variables[0]];
     return log_.variables.size() == 1 && container_of(log_.variables[0]).kind() == Kind::kList &&
-           (facts.may_hold || facts.held) && can_be_remade(log_.variables[0]) &&
-           std::ranges::all_of(log_.sinks, [&](SinkIndex sink) {
+           (facts.may_hold || facts.held || is_new_list(loop_, log_.variables[0])) &&
+           can_be_remade(log_.variables[0]) && std::ranges::all_of(log_.sinks, [&](SinkIndex sink) {
              return loop_.program.sinks[sink].fold == Fold::kAll;
            });
   }

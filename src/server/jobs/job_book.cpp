@@ -19,6 +19,7 @@ constexpr Duration kLongestSpared = 1min;
 constexpr Duration kShelfLife = 24h;
 constexpr Duration kTendInterval = 1s;
 constexpr Duration kRightsTimeout = 5s;
+constexpr Duration kPrintedTimeout = 250ms;
 constexpr Duration kReplyWait = 250ms;
 constexpr Duration kCollectInterval = 20ms;
 // As a message, as texts, and in JSON, which takes six bytes for a control character.
@@ -223,6 +224,8 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
       give_up(*job, why);
     });
   };
+  const auto printed = std::make_shared<PrintedSoFar>();
+  job.printed = point.printed = printed;
   const auto send = point.take_part;
   std::optional<ResultPart> last_sent;
   ResultDigest digest(env_);
@@ -257,9 +260,13 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
     if (auto& failure = report.outcome.failure; failure && failure->code == ErrorCode::kCancelled) {
       if (const std::optional<Error> ban = ban_on(job)) failure = {ban->code(), ban->what()};
     }
+    if (report.outcome.failure && report.outcome.printed.empty())
+      report.outcome.printed = printed->text();
     job.has_data = has_answer(job, report.outcome) || !report.outcome.printed.empty();
     if (job.has_data) {
-      Result<> allowed = co_await attempt(check_rights(job, job.deadline));
+      // One that has timed out has no time left.
+      const Time by = report.outcome.failure ? env_.now() + kPrintedTimeout : job.deadline;
+      Result<> allowed = co_await attempt(check_rights(job, by));
       if (!allowed && has_answer(job, report.outcome))
         report.outcome = {.failure = {{allowed.error().code(), allowed.error().what()}}};
       if (!allowed) report.outcome.printed.clear();
@@ -492,6 +499,14 @@ std::optional<Error> JobBook::ban_on(const JobEntry& job) const {
   if (!is_forbidden) return std::nullopt;
   return Error(ErrorCode::kCancelled,
                "the job was cancelled: its user may no longer read the table");
+}
+
+Task<std::string> JobBook::printed_after(const JobEntry& job, size_t bytes) {
+  const auto printed = job.printed.lock();
+  if (!printed || printed->text().size() <= bytes) co_return "";
+  const Result<> current =
+      co_await attempt(access_.keep_current(job.summary.user, env_.now() + kPrintedTimeout));
+  co_return current.ok() && !ban_on(job) ? printed->text().substr(bytes) : "";
 }
 
 Task<> JobBook::check_rights(const JobEntry& job, Time deadline) {

@@ -61,6 +61,8 @@ class JobBook {
   bool is_in_use() const;
   // Running jobs rank above all that have ended.
   std::vector<Finding> list(const Inquiry& inquiry) const;
+  // What a running job has printed after that many bytes, if it is sure that its user may see it.
+  Task<std::string> printed_after(const JobEntry& job, size_t bytes);
 
  private:
   using Age = std::pair<Time, JobId>;

@@ -65,6 +65,7 @@ struct JobEntry {
   std::vector<TableId> tables;  // That it may read.
   std::shared_ptr<const JobRequest> request;
   std::shared_ptr<JobProgress> progress;
+  std::weak_ptr<const PrintedSoFar> printed;  // While it runs here.
   Time started;
   Time deadline;
   bool keep = false;  // Its reply can be picked up.

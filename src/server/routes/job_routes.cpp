@@ -361,8 +361,15 @@ Task<HttpResponse> run_job(ApiCall& call) {
   // The head tells the client that the cluster has its job.
   if (keep) co_await within(kSignOfLifeInterval, call.context.backups.copy_now(job));
   co_await call.connection.begin_response(response);
+  const bool wants_output = call.request.header("chunkwise-output") == "true";
+  size_t shown = 0;
   while (!job->summary.ended() && !co_await within(kSignOfLifeInterval, job->ended.future())) {
     co_await heartbeat.send(*job->progress);
+    const std::string lines = wants_output ? co_await book.printed_after(*job, shown) : "";
+    if (lines.empty()) continue;
+    shown += lines.size();
+    co_await JobAsker(call, {}).check_asker();
+    co_await send_part(call, Rope(to_text({{"output", lines}}) + '\n'));
   }
   // A save that was made must not look refused.
   if (job->has_answered() && !(job->saves() && job->summary.state == JobState::kDone))

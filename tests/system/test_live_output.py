@@ -1,0 +1,66 @@
+"""What a job prints and logs arrives while it runs, and after its timeout."""
+
+import contextlib
+import io
+import logging
+import threading
+
+import pytest
+
+import chunkwise
+from chunkwise.packing.support.messages import LOG_MARK
+from chunkwise.printed import Printed
+
+
+def endless(rows):
+    print("before the table")
+    logging.getLogger("live").warning("%d rows", sum(1 for _ in rows))
+    print("after it")
+    while True:
+        pass
+
+
+def test_lines_arrive_while_the_job_runs(numbers, caplog):
+    class Screen(io.StringIO):
+        def write(self, text):
+            written = super().write(text)
+            if self.getvalue().endswith("after it\n") and text:
+                threading.Thread(target=job.cancel).start()
+            return written
+
+    job = numbers.submit(endless, timeout=120)
+    with contextlib.redirect_stdout(Screen()) as screen, pytest.raises(chunkwise.Cancelled):
+        job.result()
+    assert screen.getvalue() == "before the table\nafter it\n"
+    assert caplog.messages == [f"{len(numbers)} rows"]
+
+
+def test_lines_arrive_after_a_timeout(numbers, capsys):
+    """Nobody waits for the job meanwhile. A busy machine may need longer to get it to its loop."""
+    for timeout in 1, 8, 64:
+        job = numbers.submit(endless, timeout=timeout)
+        if (job.receipt or {}).get("last_loop"):
+            break
+    with pytest.raises(chunkwise.LimitExceeded, match="timeout"):
+        job.result()
+    assert capsys.readouterr().out.startswith("before the table\n")
+
+
+def test_each_line_is_shown_once_across_attempts(capsys):
+    def record(time):
+        return f'{LOG_MARK}["unheard", {{"msg": "logged", "created": {time}}}]\n'
+
+    printed = Printed()
+    printed.show("a\n" + record(1.5))
+    printed.show("a\n")
+    printed.show("a\n" + record(22.25) + "b\nc", is_all=True)
+    assert capsys.readouterr().out == "a\nlogged\nb\nc"
+
+
+@pytest.mark.parametrize("final", ["a\n", "a\nx\n"])
+def test_lines_of_a_run_that_was_given_up_are_taken_back(capsys, final):
+    printed = Printed()
+    printed.show("a\nb\n")
+    printed.show(final, is_all=True)
+    shown, notice, again = capsys.readouterr().out.partition("do not count]\n")
+    assert shown.startswith("a\nb\n[the job started again") and notice and again == final
