@@ -829,3 +829,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-910: Overlapping views that `__getstate__` makes are refused](promise-910-views-that-pickling-makes.md)
 - [promise-911: Two threads that sent overlapping views could get a `RuntimeError`](promise-911-two-threads-packing-views.md)
 - [promise-1041: SIGHUP ends a node](promise-1041-a-hangup-ends-a-node.md)
+- [promise-1042: The web page misled](promise-1042-the-web-page-misled.md)

@@ -3,8 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
-#include <chrono>
-
 #include "base/probe.h"
 #include "collections/demands/set_algebra.h"
 #include "collections/held/held_loop.h"
@@ -20,12 +18,11 @@
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
+#include "pass/pass_clock.h"
 #include "plan/route/routes.h"
 
 namespace chunkwise {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kFewRecords = 100;
 // Later passes are added to the last receipt.
@@ -133,7 +130,7 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys,
   if (sweep_ != nullptr && (passes_ == kMaxPasses || lasting.caution == Caution::kSequential))
     return Unsuited();
   if (++passes_ > kMaxPasses) return unlowered(nest, too_many_stops_);
-  const Clock::time_point start = Clock::now();
+  const double start = PassClock::now();
   Strategy strategy{.lasting = lasting, .closes_groups = closes_groups_ && !until, .stop = until};
   std::optional<Result> result;
   while (!result) {
@@ -152,7 +149,7 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys,
     closes_groups_ = strategy.closes_groups;
     if (failure->spoiled) throw StartOver{};
   }
-  receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
+  receipt().seconds += PassClock::charge(start);
   const auto* const outcome = std::get_if<PassOutcome>(&*result);
   if (until && outcome != nullptr && outcome->stop == until) --passes_;
   return *result;

@@ -1,18 +1,15 @@
 #include "driver/picker.h"
 
-#include <chrono>
-
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/sealed.h"
 #include "frontend/remote/later_uses.h"
+#include "pass/pass_clock.h"
 #include "plan/write/picking.h"
 
 namespace chunkwise {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 // The name under which picking is banned, like a model.
 constexpr const char* kPicks = "<picks>";
@@ -35,7 +32,7 @@ Picks* Picker::pick(const Nest& nest, const KeySet& keys,
                     const std::function<PassReceipt&()>& receipt) {
   if (passes_left_ == 0 || current_run().banned.contains(kPicks)) return nullptr;
   --passes_left_;
-  const Clock::time_point start = Clock::now();
+  const double start = PassClock::now();
   auto lowered = lower_guards(nest, context_.source, context_.records);
   auto* const loop = std::get_if<LiveLoop>(&lowered);
   if (loop == nullptr) return nullptr;
@@ -51,7 +48,7 @@ Picks* Picker::pick(const Nest& nest, const KeySet& keys,
 
   picks_ = Picks::open(picking->plan, columns, keys, context_.table, loop->definitions,
                        std::move(variables), receipt);
-  receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
+  receipt().seconds += PassClock::charge(start);
   if (!picks_) return nullptr;
   watch_.emplace(*loop, picking->read, find_sealed(nest, *loop, picking->read));
   picks_->limit_share(kCostOfRecord / (kCostOfRecord + kCostOfPick + double(watch_->cost())));

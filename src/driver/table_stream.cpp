@@ -1,18 +1,15 @@
 #include "driver/table_stream.h"
 
-#include <chrono>
-
 #include "base/loop_place.h"
 #include "base/probe.h"
 #include "collections/loop_runner.h"
 #include "driver/picker.h"
 #include "driver/reached_record.h"
 #include "frontend/hooks/positions.h"
+#include "pass/pass_clock.h"
 
 namespace chunkwise {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 class TableStream : public KeyedStream {
  public:
@@ -26,9 +23,10 @@ class TableStream : public KeyedStream {
 
   py::object next(const Asker& asker) override {
     reached_.note(false);
+    if (given_ < kBetweenTimings && asker.identity() == 0) skip_idle_time();
     py::object record = advance(asker);
     reached_.note(static_cast<bool>(record));
-    if (++given_ < kBetweenTimings || given_ % kBetweenTimings == 0) read_until_ = Clock::now();
+    if (++given_ < kBetweenTimings || given_ % kBetweenTimings == 0) read_until_ = PassClock::now();
     return record;
   }
 
@@ -62,6 +60,7 @@ class TableStream : public KeyedStream {
   };
 
   void change_asker() {
+    skip_idle_time();
     stops_ = 0;
     horizon_.reset();
     if (state_ == State::kReading && !runner_.may_try_again()) return;
@@ -126,13 +125,13 @@ class TableStream : public KeyedStream {
     current_loop = {runner_.receipt().filename, runner_.receipt().line};
     state_ = picks != nullptr ? State::kPicked : State::kReading;
     reader_ = std::make_unique<TableReader>(context_.table, context_.records, keys_, picks);
-    reading_since_ = Clock::now();
+    reading_since_ = PassClock::now();
   }
 
   void end_picks(const Asker& asker) {
     const std::optional<Key> end = picker_.picks().end();
     const bool reads_rest = picker_.picks().was_given_up();
-    read_until_ = Clock::now();
+    read_until_ = PassClock::now();
     leave_picks();
     keys_ = end ? keys_.intersect(KeyInterval{*end}) : KeySet();
     state_ = State::kPassed;
@@ -150,7 +149,7 @@ class TableStream : public KeyedStream {
     if (record) {
       runner_.count_read_in_order();
     } else {
-      read_until_ = Clock::now();
+      read_until_ = PassClock::now();
       drop_reader();
       keys_ = {};
       state_ = State::kPassed;
@@ -173,11 +172,16 @@ class TableStream : public KeyedStream {
     return {&context_.table, [key = stop_key_] { return key; }};
   }
 
+  // What the job does between two loops, or between its first calls of `next`, is the driver's.
+  void skip_idle_time() {
+    count_reading_time();
+    reading_since_ = PassClock::now();
+  }
+
   // The job may keep an iterator long after its last use.
   void count_reading_time() {
     if (!reader_ || read_until_ < reading_since_) return;
-    runner_.receipt().seconds +=
-        std::chrono::duration<double>(read_until_ - reading_since_).count();
+    runner_.receipt().seconds += PassClock::charge(reading_since_, read_until_);
   }
 
   const StreamContext& context_;
@@ -190,8 +194,8 @@ class TableStream : public KeyedStream {
   State state_ = State::kUndecided;
   KeySet keys_ = KeySet::all();
   std::unique_ptr<TableReader> reader_;
-  Clock::time_point reading_since_;
-  Clock::time_point read_until_;
+  double reading_since_ = 0;
+  double read_until_ = 0;
   uint64_t given_ = 0;
   Key stop_key_;
   ReachedRecord reached_{[this] { return place(); }};

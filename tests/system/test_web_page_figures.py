@@ -22,6 +22,22 @@ def peeks(rows):
         n = (n * 31 + len(str(n))) % 1000003
     return n
 
+def peeks_twice(rows):
+    records = iter(rows)
+    n = next(records).usd
+    for _ in range(3_000_000):
+        n = (n * 31 + len(str(n))) % 1000003
+    return n + next(records).usd
+
+def nests(rows):
+    n = 0
+    for outer in rows:
+        print(outer.id)
+        for inner in rows:
+            n += inner.usd > n % 977
+        if outer.id >= 40:
+            return n
+
 def many_rounds(rows):
     total = 0
     for turn in range(1200):
@@ -161,6 +177,16 @@ def test_work_after_a_look_at_one_record_is_the_drivers(cluster, payments, page)
     page.show(job.id)
     shares = {row["where"]: row["share"] for row in wait_until(lambda: page.rows("Time"), 10)}
     assert int(shares["the driver, outside these loops"].rstrip("%")) > 80, shares
+
+
+@pytest.mark.parametrize("function", ["peeks_twice", "nests"])
+def test_no_time_is_counted_twice_or_for_a_loop_that_waits(cluster, payments, function):
+    for _ in range(2):  # The first also waits for a driver, outside all loops.
+        receipt = payments.submit(chunkwise.Source(JOBS, function)).receipt
+    in_loops = sum(each["seconds"] for each in receipt["passes"])
+    driver = receipt["serial"]["driver_nanoseconds"] / 1e9
+    outside = receipt["seconds"]["total"] - in_loops
+    assert outside > (driver / 2 if function == "peeks_twice" else 0), receipt
 
 
 def test_the_latest_of_many_rounds_comes_first(start_cluster, stalled_shares_stay, page):

@@ -1,7 +1,5 @@
 #include "collections/lazy/recipe.h"
 
-#include <chrono>
-
 #include "base/probe.h"
 #include "collections/held/held_remote.h"
 #include "collections/loop_runner.h"
@@ -10,12 +8,11 @@
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
+#include "pass/pass_clock.h"
 #include "plan/lazy/restrict.h"
 
 namespace chunkwise {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 bool may_try_again(const PassFailed& failure) {
   return failure.remedy == PassFailed::Remedy::kMoreCaution ||
@@ -85,7 +82,7 @@ std::optional<PassResult> Recipe::run_with(const LoweredLoop& form, const KeySet
   if (&form == &loop() && !plan_) plan_ = cached_plan(form);
   const std::shared_ptr<const Plan> plan = &form == &loop() ? plan_ : cached_plan(form);
   if (plan->mode != Mode::kParallel) return std::nullopt;
-  const Clock::time_point start = Clock::now();
+  const double start = PassClock::now();
   PassReceipt updated = receipt();
   const MemoryUse use(what_it_keeps(plan->program, updated.line));
   std::optional<PassResult> outcome;
@@ -99,7 +96,7 @@ std::optional<PassResult> Recipe::run_with(const LoweredLoop& form, const KeySet
     if (!may_try_again(std::get<PassFailed>(tried))) break;
     strategy.learn(std::get<PassFailed>(tried));
   }
-  updated.seconds += std::chrono::duration<double>(Clock::now() - start).count();
+  updated.seconds += PassClock::charge(start);
   context_.receipts[parts_.receipt] = std::move(updated);
   return outcome;
 }
