@@ -204,7 +204,8 @@ void Outlets::allow_more(RoundArguments& arguments) const {
   }
   for (const SinkIndex sink : analysis::IndexSet(sinks)) {
     SinkOptions& options = arguments.inputs.sinks[sink];
-    options.most_rows = static_cast<uint64_t>(tactics_.excess * double(options.most_rows));
+    const double rows = tactics_.excess * double(options.most_rows);
+    options.most_rows = rows < double(UINT64_MAX) ? static_cast<uint64_t>(rows) : UINT64_MAX;
     options.most_per_record *= tactics_.excess;
   }
 }
