@@ -38,6 +38,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Two relays a cell, and credit in place of a throttle](two-relays-and-credit.md)
 - [Commits skip the relays, slow relays are replaced, and credit is a backstop](slow-relays.md)
 - [A cell that is slow as a whole](slow-cells.md)
+- [8,000 nodes and 400,000 ranges in the simulator](the-real-size.md)
 - [A write whose cost does not grow](vouching-at-any-size.md)
 - [Work on an event loop that grew with the cluster](nothing-grows-on-a-loop.md)
 - [Two timed tests that failed when the random draws moved](two-timed-tests.md)

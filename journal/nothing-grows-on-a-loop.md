@@ -16,12 +16,11 @@ That job had cold connections, and the followers were half busy with 500 relays'
 
 ## What still grows
 
-- Saving encodes the untrimmed chunks and changes on the loop, and copies the finished state once. A starting node decodes the layout in one turn.
+- Saving encodes the untrimmed chunks and changes on the loop, and copies the finished state once.
 - Counting a span's ranges steps through their index, without reading them.
 - Planning a shuffle (`exchange/routes.cpp`) gives every sender a whole route: 50 to 141 ms on 8,000 nodes. Heads could plan their cells' parts.
 - Every relay reads the feed for itself, and every offer goes to all relays.
-- **The simulator cannot hold 8,000 nodes with 400,000 ranges.** Each node has its own layout of 140 MB. Sharing ranges between nodes is now possible, but each would still decode 45 MB, so it also needs a way to hand a layout over unencoded.
-  Nor does it run the audit record or the jobs' backups.
+- [The real size](the-real-size.md) has since been simulated, and that entry has what it showed.
 
 ## Options that were not built
 

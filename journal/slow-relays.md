@@ -90,4 +90,4 @@ With batches of 4 kB, 10 s of that made writes and jobs wait up to 27 s, and 24 
 
 So writes alone do it, and none of those changes was kept. The slow relays get more offers and pulls than they can take. Pings to them go unanswered, so nodes pull from a second and a third, which have no offers and fetch from every holder.
 Heartbeats wait in the same queues, the nodes become suspects, and writes are refused for lack of a majority. That order is read from the counts of messages, not traced.
-Credit comes too late, as its window opens at 24 MiB and is in bytes, while these relays are short of messages. Next to try: heartbeats and pings that overtake in the simulator as they do on a real node, and a window in chunks.
+Credit comes too late, as its window opens at 24 MiB and is in bytes, while these relays are short of messages. [A later entry](slow-cells.md) has the cause, and most of a cure.
