@@ -142,3 +142,4 @@ These have had no second reader.
   Under load one such look took 4.5 to 11 s, so it now looks only at the cluster's processes. The failure itself was not repeated.
 - **Rounds of 33 s under cuts** pass their bound of 2 on the test's seed. Two of 16 runs over eight seeds took 2.9 and 3.9 times their usual time, and three were over the bound before hang-520 was fixed.
   Moving an unrelated timer gave 3.5 on the test's own seed, with restarts: that job lost its state before its first checkpoint.
+- **`test_a_slow_cell_does_not_swamp_itself`** failed on the day that it was written, and is now an expected failure of hang-1620: see [slow cells](slow-cells.md#one-seed-misled).

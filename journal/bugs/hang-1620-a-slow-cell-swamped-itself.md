@@ -2,7 +2,7 @@
 
 **Open**, though much shorter than it was. Found by an independent reviewer (a model), in the simulator.
 
-**How it shows.** All 29 nodes of one of three cells run at an eighth of their speed for 10 s. Writers fell 12 s behind, and with other draws the cell never recovered. They now fall 3.5 s behind, against a target of 2.
+**How it shows.** All 29 nodes of one of three cells run at an eighth of their speed for 10 s. Writers fell 12 s behind, and with other draws the cell never recovered. They now fall 2.3 to 7.9 s behind over seven seeds, against a target of 2.
 
 **Cause.** Every remedy for a slow peer asks another, and where all are slow that only adds messages and new connections. A ping that was answered late counted for nothing, so no node ever learnt that.
 
