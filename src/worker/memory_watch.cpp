@@ -11,6 +11,8 @@ namespace {
 
 // A process fills about ten megabytes of new memory in this time.
 constexpr Duration kCheckInterval = 10ms;
+constexpr Duration kLeastInterval = 1ms;
+constexpr double kLooksBeforeFull = 6;
 // A driver gets this long to say which variable is too large.
 constexpr Duration kTimeToExplain = 3s;
 // For idle processes, and for a node that runs no job.
@@ -85,7 +87,8 @@ Error MemoryWatch::crowded_out() const {
 Task<> MemoryWatch::watch() {
   while (true) {
     if (is_quiet()) co_await within(kIdleInterval, job_came_.wait());
-    co_await env_.sleep(env_.memory().is_tight() ? kCheckInterval / 2 : kCheckInterval);
+    const Duration usual = env_.memory().is_tight() ? kCheckInterval / 2 : kCheckInterval;
+    co_await env_.sleep(std::min(usual, time_to_next_look()));
     if (env_.now() - looked_around_ >= kIdleInterval) {
       looked_around_ = env_.now();
       nursery_.measure_all();
@@ -94,6 +97,15 @@ Task<> MemoryWatch::watch() {
     check_node();
     keep_freed_memory(time_to_keep_freed());
   }
+}
+
+// Several processes that fill memory at once can take more in a usual interval than is to spare.
+Duration MemoryWatch::time_to_next_look() const {
+  const MemoryBudget& budget = env_.memory();
+  const auto left = static_cast<double>(budget.limit() - std::min(budget.limit(), budget.used()));
+  if (bytes_per_second_ * to_seconds(kCheckInterval) * kLooksBeforeFull <= left)
+    return kCheckInterval;
+  return std::max(kLeastInterval, from_seconds(left / bytes_per_second_ / kLooksBeforeFull));
 }
 
 // Large writes free memory as fast as they take it. Keeping none makes every free a system call.
@@ -165,7 +177,13 @@ void MemoryWatch::check_node() {
   const MemoryBudget& budget = env_.memory();
   const uint64_t before = budget.used();
   uint64_t used = measure_node();
-  const uint64_t growth = std::min(used - std::min(used, before), budget.limit() / 8);
+  const Duration since = std::max(kLeastInterval, env_.now() - looked_);
+  looked_ = env_.now();
+  const auto grown = static_cast<double>(used - std::min(used, before));
+  bytes_per_second_ = grown / to_seconds(since);
+  const auto coming =
+      static_cast<uint64_t>(bytes_per_second_ * to_seconds(std::max(since, kCheckInterval)));
+  const uint64_t growth = std::min(coming, budget.limit() / 8);
   if (budget.is_tight()) {
     nursery_.measure_all();
     const uint64_t living = measure_node() - nursery_.dying_bytes();

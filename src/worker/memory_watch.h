@@ -82,6 +82,7 @@ class MemoryWatch {
   Task<> watch();
   Task<> release_when_tight();
   std::chrono::milliseconds time_to_keep_freed() const;
+  Duration time_to_next_look() const;
   bool is_quiet() const;
   void measure(Job& job) const;
   uint64_t measure_node();
@@ -100,6 +101,8 @@ class MemoryWatch {
   uint64_t own_bytes_ = 0;
   std::map<exchange::SpaceId, Job> jobs_;
   Signal job_came_;
+  Time looked_;
+  double bytes_per_second_ = 0;  // By which use rose until then.
   Time looked_around_;
   Time large_job_seen_;
   TaskGroup tasks_{Priority::kUrgent};
