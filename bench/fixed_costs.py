@@ -2,7 +2,7 @@
 
     python3 bench/fixed_costs.py --batch batch4 --users 1
 
-One client runs the jobs in turn, with fresh parameters. See docs/benchmark.md.
+One client runs the jobs in turn, with fresh parameters. See docs/internals/benchmark.md.
 """
 
 import argparse

@@ -2,7 +2,8 @@
 
     python3 bench/growth.py --batch batch4
 
-Nothing is timed by the wall clock, so the nodes may share a few cores. See docs/benchmark.md.
+Nothing is timed by the wall clock, so the nodes may share a few cores. See
+docs/internals/benchmark.md.
 """
 
 import argparse

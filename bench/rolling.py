@@ -1,5 +1,6 @@
-"""Upgrades a cluster of processes under load as docs/upgrading.md says, rolls it back, and checks
-every answer. It prints how long writes, gets and jobs took meanwhile, beside their usual times."""
+"""Upgrades a cluster of processes under load as docs/operations/upgrading.md says, rolls it back,
+and checks every answer. It prints how long writes, gets and jobs took meanwhile, beside their usual
+times."""
 
 import argparse
 import bisect

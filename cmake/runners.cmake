@@ -1,4 +1,4 @@
-# A runner is the zygote of one minor version of Python (docs/environments.md). It is compiled with
+# A runner is the zygote of one minor version of Python (docs/guide/environments.md). It is compiled with
 # that version's headers, and gets its libpython from the environment that a node starts it in.
 set(CHUNKWISE_PYTHONS "" CACHE STRING "Prefixes of newer Pythons, each with headers and libpython")
 

@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options and their numbers, what failed, and why one was chosen. An entry tells
-how things stood when it was written; the [docs](../docs/architecture.md) describe the product as it is. [Bugs](bugs/README.md) have an index of their own.
+how things stood when it was written; the [docs](../docs/internals/architecture.md) describe the product as it is. [Bugs](bugs/README.md) have an index of their own.
 
 ## The twelve that matter most
 

@@ -2,7 +2,7 @@
 
 The finished code was read by a model that had not written it. It followed one write and one job from the socket to the
 answer, and looked for dead code, repeated logic, and warnings that stand for lost data. The two paths are now in
-[the architecture](../docs/architecture.md#following-a-write).
+[the architecture](../docs/internals/architecture.md#following-a-write).
 
 ## Structure
 

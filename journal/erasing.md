@@ -19,7 +19,7 @@ The simulator found its count wrong in 15 of 100 seeds: an expiry removes record
 The purge is an epoch in the layout, so a node that was away needs no message: it finds that its replicas' last sweep is older.
 
 The records are in more places than segments. Intake files are shared between tables and go only when trimmed, an idle log was
-never trimmed, and the log's own file has keys in the bounds of loads and holds. [The store's page](../docs/store.md#purges) has the order.
+never trimmed, and the log's own file has keys in the bounds of loads and holds. [The store's page](../docs/internals/store.md#purges) has the order.
 
 Being purged is not stable: a node that has finished may then receive a copy from one that has not. So the caller needs two
 rounds running in which all are done.

@@ -48,7 +48,7 @@ All three were found by reading, and each now has a test. None had shown in a jo
 
 ## Ten times the records
 
-Seven jobs took [13 to 21 times the processor time](../docs/exchange.md). Profiles of the three worst were flat: nothing of ours had 10%. In
+Seven jobs took [13 to 21 times the processor time](../docs/internals/exchange.md). Profiles of the three worst were flat: nothing of ours had 10%. In
 `merchant_jumps` a fifth of the time was the kernel clearing pages for spilled files. With the memory limit cut to a tenth as well, so that both tables spill, six grew 8.9
 to 10.5 times and `triangles` 12.8. So the excess is mostly the step from memory to disk.
 

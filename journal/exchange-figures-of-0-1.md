@@ -56,5 +56,5 @@ Once idle workers counted against the limit, `triangles` grew the processes by 4
 | `merchant_outliers` | 6 | 3.6 s | 5.9 s | 678 |
 
 Every pass was parallel, except that of `rings`, which is partly so. `rings` and `triangles` finish only on their third start, with
-[page files](../docs/exchange.md#page-files). The machine had memory to spare, so the kernel kept those in its cache: up to 668 MiB for one worker.
+[page files](../docs/internals/exchange.md#page-files). The machine had memory to spare, so the kernel kept those in its cache: up to 668 MiB for one worker.
 Their speed when it cannot has not been measured.

@@ -10,7 +10,7 @@ PYTHONHASHSEED=0 taskset -c 0-15 ./dev compare wide --batch batch2 --seed 71 --r
 
 This runs three node processes on 16 threads of a 32-thread AMD EPYC VM that ran nothing else, with 20 million records in three replicas and no ingest. DuckDB 1.5.1 takes turns on the same threads.
 Each figure is the median and range of three runs, with seeds 71 to 73, and they were the batch's first. The timed answers were not checked. On 4 million records, one answer to each of the 40 jobs is CPython's. Its speed was not compared with CPython's.
-[The benchmark](../docs/benchmark.md#the-wide-set) says how it measures, and [the journal](wide-set.md#the-first-score) has each run.
+[The benchmark](../docs/internals/benchmark.md#the-wide-set) says how it measures, and [the journal](wide-set.md#the-first-score) has each run.
 
 ### Mixes
 
@@ -68,7 +68,7 @@ The rate is unchanged, and the p99 of interactive jobs is 9% worse.
 ## The fixed mix against DuckDB
 
 This section and the next are from `taskset -c 0-15 ./dev compare --parts alone mix --rounds 1 --seconds 15 --check 0`, on the same kind of VM with 64 million records.
-Each figure is the median and range of three runs on new data, alternating with [the peers](../docs/benchmark.md#against-the-peers). Every timed answer of a job alone agreed with the peers' to nine digits.
+Each figure is the median and range of three runs on new data, alternating with [the peers](../docs/internals/benchmark.md#against-the-peers). Every timed answer of a job alone agreed with the peers' to nine digits.
 
 | | jobs a second | p99, s | p99 without `account_rank`, s |
 |---|--:|--:|--:|
@@ -114,7 +114,7 @@ answer in 4.9 to 6.9 ms (target 5), the two walks in 8 to 9, and `account_rank` 
 
 These follow the machine's speed closely. A faster VM gave 10 to 19 ms and 1.6 to 4.4 ms.
 
-The median job of `batch4` on 2,000 records, by [`bench/fixed_costs.py`](../docs/benchmark.md#fixed-costs), in three runs on four cores of an overloaded machine:
+The median job of `batch4` on 2,000 records, by [`bench/fixed_costs.py`](../docs/internals/benchmark.md#fixed-costs), in three runs on four cores of an overloaded machine:
 
 | ms | the cluster's processor time (target 5) | wait (target 5) | wait for new source (target 50) |
 |---|--:|--:|--:|
@@ -175,7 +175,7 @@ machine; eight columns. Medians of 200 small requests, or of three large ones, i
 | scan | 767,000 | 720,000 | |
 | a large result, entries a second | 2,100,000 | | 1,170,000 |
 
-[The store](../docs/store.md#figures) has the waits of writes while jobs run, and [storage](../docs/storage.md#figures) what writes cost jobs.
+[The store](../docs/internals/store.md#figures) has the waits of writes while jobs run, and [storage](../docs/internals/storage.md#figures) what writes cost jobs.
 
 ## One analyst beside another
 
@@ -208,7 +208,7 @@ library; [performance](#against-cpython) compares it with CPython.
 
 ## Random programs
 
-The [generators](../docs/passes.md#tests) in `tests/differential` write jobs that mix every class of state with aliasing, NaN, -0.0, None, big ints, ties,
+The [generators](../docs/internals/passes.md#tests) in `tests/differential` write jobs that mix every class of state with aliasing, NaN, -0.0, None, big ints, ties,
 deletions and exceptions. Each runs in both engines against CPython. A job that falls back to plain Python passes trivially, so the table says how many were split.
 
 | generator | jobs | parallel | partly | sequential | wrong when run |

@@ -19,7 +19,7 @@ Times are processor ns a record on four threads of an AMD EPYC VM with a load of
 | nodes deal | a worker does not know the owners. For a usual piece of 12,000 rows, enough hands for any cluster would have a dozen rows each | dealing as rows are made |
 | each run names 24 hashes | that shows a key with a quarter of an owner's share at any size of cluster. Only one that must be cut brings the sampling step back | each piece's keys over 1/64, which miss a key with five shares of 1,000 |
 
-Three kinds of table keep the order of their values ([regrouping](../docs/regrouping.md#routes)). One was a **wrong guess**: with all tuples hashed, `reciprocal_pairs` sent 4.5 bytes a record for 2.7 to 3.5,
+Three kinds of table keep the order of their values ([regrouping](../docs/internals/regrouping.md#routes)). One was a **wrong guess**: with all tuples hashed, `reciprocal_pairs` sent 4.5 bytes a record for 2.7 to 3.5,
 because pairs that start with the account had mostly stayed on their nodes by luck. Runs now give their least and greatest key if those drift upwards, and it sends 1.5 to 1.9.
 
 ## Figures

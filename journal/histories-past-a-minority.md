@@ -7,11 +7,11 @@ silent zones, [slow leaders](slow-leaders.md) and [relays](slow-relays.md), purg
 
 ## The promises
 
-They come from [the guarantees](../docs/guarantees.md), [erasing](../docs/tables.md#erasing), [clean-up](../docs/store.md#clean-up) and [placement](../docs/placement.md).
+They come from [the guarantees](../docs/guarantees.md), [erasing](../docs/guide/tables.md#erasing), [clean-up](../docs/internals/store.md#clean-up) and [placement](../docs/internals/placement.md).
 
 | promise | check | result |
 |---|---|---|
-| An acknowledged batch survives, whole and once. A refused one never shows | [the history checker](../docs/checking.md) | held |
+| An acknowledged batch survives, whole and once. A refused one never shows | [the history checker](../docs/internals/checking.md) | held |
 | A read is exact for one snapshot, and none goes back | the same | held |
 | Missing data is an error that names its cause | the same | held |
 | A node with an old or empty disk catches up, and all copies return | the same | held |

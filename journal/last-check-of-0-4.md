@@ -28,5 +28,5 @@ Not covered: separate machines, real power cuts, wrong clocks, S3, a real Kafka 
 ## On earlier builds
 
 - One bug: [a purge left keys in a former member's log](bugs/promise-keys-in-a-former-members-log.md). Since its fix, no purge has left more keys than the table had ranges.
-- One submitted job could not be picked up by a second client, which got a clear error. Its node was killed 0.3 s after `submit` began, which fits the [0.2 s before a job has a copy](../docs/long-jobs.md#the-drivers-node).
+- One submitted job could not be picked up by a second client, which got a clear error. Its node was killed 0.3 s after `submit` began, which fits the [0.2 s before a job has a copy](../docs/guide/long-jobs.md#the-drivers-node).
 - One run stalled for minutes just after a node returned with an empty disk, which looked like a bug. The kernel's log showed that other programs had taken all the machine's memory. With the same seed it then met 36 faults, and all 304 large jobs were exact.

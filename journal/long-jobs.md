@@ -2,7 +2,7 @@
 
 **Problem.** A job with large state began again whenever a node with some of it was lost, or paused for 2 s. A job of 30 s therefore never ended while one node of eight restarted every 10 s.
 
-**Outcome.** [Long jobs](../docs/long-jobs.md) has the design: recorded calls, copies of tables and of dear runs, and recomputation for whatever has no copy. Nothing here has run on separate machines.
+**Outcome.** [Long jobs](../docs/guide/long-jobs.md) has the design: recorded calls, copies of tables and of dear runs, and recomputation for whatever has no copy. Nothing here has run on separate machines.
 
 ## Copies or recomputation
 

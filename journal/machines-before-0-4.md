@@ -150,7 +150,7 @@ On 128 nodes, defaults work with all nodes at once, and that takes under a minut
 | what | nodes | result |
 |---|--:|---|
 | with the hot account / without | 32 | one job at a time: p50 41 / 36 ms (target 1.25 times). The busiest node did 1.1 times the mean work (target 1.3). It was not compared on 990, where it plainly costs more |
-| one range 50 times the median | | **not run on separate machines**; see [below](#on-one-machine) and [jobs](../docs/jobs.md#planning) |
+| one range 50 times the median | | **not run on separate machines**; see [below](#on-one-machine) and [jobs](../docs/internals/jobs.md#planning) |
 | 15 nodes join at peak | 62 | data had moved after 45 s. Meanwhile 29 jobs a second, from 42 |
 | a cold start, with empty page caches | 32 | jobs of the first 5 s took up to 2.1 s (`account_rank` 3.1), and later ones as long as usual |
 | 30 minutes at peak, all 11 jobs | 32 | 26 to 47 jobs a second by the minute, and 37 on average; p99 2.2 s, and 0.5 s for writes. None of 67,800 jobs failed. The log kept under 800 untrimmed epochs, and nodes grew to 250 MB |
@@ -160,7 +160,7 @@ On 128 nodes, defaults work with all nodes at once, and that takes under a minut
 ## Answers
 
 `exact_answers` computes what a job must return at its snapshot, from the seed and the acknowledgements. It is sequential C++ that
-shares only the generator's column buffers with the product, and a test compares it with CPython. The [history checker](../docs/checking.md) ran beside the load.
+shares only the generator's column buffers with the product, and a test compares it with CPython. The [history checker](../docs/internals/checking.md) ran beside the load.
 
 | nodes | answers that were exact, of all 11 kinds | of those, during or just after a fault | history checker |
 |--:|--:|--:|---|
@@ -173,7 +173,7 @@ Of the wide set, six small-state jobs run alone under full writes were checked a
 
 ## In the simulator
 
-[`simulate_scale`](../docs/simulation.md#large-clusters) runs the real store on simulated one-core nodes with default settings, and checks every job. It has no compaction, and
+[`simulate_scale`](../docs/internals/simulation.md#large-clusters) runs the real store on simulated one-core nodes with default settings, and checks every job. It has no compaction, and
 is kinder than machines: where they gave 34 s for an earlier build's jobs in a burst, it gave 7. Each figure is one seed.
 
 `simulate_scale 1000 load both kill-leader pause-relay slow-relay --batches 250 --patience 2` has 10 scans and 250 batches a second. That is the full number of batches, but each has 4 kB in place of 630.
@@ -186,7 +186,7 @@ All nodes join in 8.9 s, and stage a load of 2,000 pages in 2.8.
 | a relay is paused | 0.2 | 0.5 |
 | a relay has an eighth of its speed | 0.8 | 0.5 |
 
-With 2,000 nodes, writes wait up to 1.6 s in the first 4 s and 0.35 s after that, but **13 s when the leader is killed**, as every node then has the new one confirm its history. So keep to about 1,000 nodes, and set `--nodes` on [large machines](../docs/operations.md#large-machines) if you would have more.
+With 2,000 nodes, writes wait up to 1.6 s in the first 4 s and 0.35 s after that, but **13 s when the leader is killed**, as every node then has the new one confirm its history. So keep to about 1,000 nodes, and set `--nodes` on [large machines](../docs/operations/operations.md#large-machines) if you would have more.
 The leader's work at rest grows with the cells, and takes half of its core at 2,000. 8,000 nodes join, in 10 s, if messages cost a tenth as much (`--slowness 0.1`). Nothing else has been run on so many.
 
 | role, in those first 4 s | messages sent a second | peers | share of its core |

@@ -41,7 +41,7 @@ written against mistakes. One flaw would show a user everybody's parameters and 
 
 ## Making a reset that a job cannot cheat
 
-The job may own the process, so the reset must run on nothing that the job could write. [Security](../docs/security.md#between-users) has the argument. These were only reasoned about:
+The job may own the process, so the reset must run on nothing that the job could write. [Security](../docs/operations/security.md#between-users) has the argument. These were only reasoned about:
 
 | idea | why not |
 |---|---|

@@ -27,7 +27,7 @@ So the rule is now that a form with two readings stays text or stops the load. E
 [A review](no-guesses-reviewed.md) narrowed all three.
 
 A record that equals a title under `--second-header skip` was suspected too, but already stopped the load unless a header followed it.
-file-25 and file-26 change and drop nothing, so they are limits in [the manual](../docs/loading.md#totals), with tests of what happens.
+file-25 and file-26 change and drop nothing, so they are limits in [the manual](../docs/guide/loading.md#totals), with tests of what happens.
 
 ## Cost and tests
 

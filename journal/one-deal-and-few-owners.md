@@ -95,7 +95,7 @@ tuples of a country and an int from 263 to 69.
 **A loss.** `score_auc` sorts by keys of 23 bytes. Its nodes' part was a fifth to two fifths higher in each of three pairs, and the job 6 to 22%. Such a key is hashed at each of its three packings, though few repeat. Looking for repeats
 in only one hand of eight did not cure that.
 
-[Growth](../docs/exchange.md#cost-of-a-row-and-growth) has two known causes left. Spilling adds about 25 ns a row, of which the largest item is clearing fresh pages. And a job whose state passes `hold_above` changes its plan.
+[Growth](../docs/internals/exchange.md#cost-of-a-row-and-growth) has two known causes left. Spilling adds about 25 ns a row, of which the largest item is clearing fresh pages. And a job whose state passes `hold_above` changes its plan.
 My guess for `sorted_lists` is that its hot key's list starts the job again; neither that nor `pair_join` was traced. A table with too many buckets for one deal now gets larger ones, of up to 4 MiB. In one pair that took
 `merchant_outliers` from 589 to 540.
 

@@ -14,7 +14,7 @@ at about a microsecond a call. A match was the encoded call that made it, so eac
 | **PCRE2's JIT, behind a translator** | Chosen. It backtracks in the same order as `re`, and Debian has it |
 
 The translator parses the pattern and writes it out again, with every character as a number and `\s` as a list. It refuses whatever is not known to agree
-([the list](../docs/native-code.md#patterns)). ASCII text gets code compiled without UTF.
+([the list](../docs/internals/native-code.md#patterns)). ASCII text gets code compiled without UTF.
 
 Agreement on Unicode is not assumed from version numbers. The first time that a character beyond ASCII meets a pattern with `\w`, `\d`, `\b` or `IGNORECASE`, both engines
 are asked about it, and text with a character that they differ on goes to CPython.

@@ -4,7 +4,7 @@
 mixes' time ([flat state](flat-state.md)). Its rows were regrouped and sorted, and each key's state was then guessed at for up to eight rounds. The idea was one ordered stream for all such state.
 
 **Outcome.** There are two ways, chosen by the size of the state. Small state travels to the records, in a *relay*. Large state stays in the driver, and the records come to it in a *stream*.
-[The manual](../docs/in-order.md) has both.
+[The manual](../docs/internals/in-order.md) has both.
 
 ## Why not a stream for everything
 

@@ -52,4 +52,4 @@ No answer was wrong in any of these.
 | `random_programs.py` from 8100000, and `random_folds.py` from 8200000 | 3,000 and 1,000 jobs |
 | random windows on 12 real nodes in cells of 4, through 44 pauses and 20 kills | 1,160 runs, with over 2,300 seeds handed on and 28 divided by heads. The slowest took 20 rounds |
 
-Reading the code found that a [reused result](../docs/jobs.md#repeated-passes) had lost the seed that it hands on, which would end its lane early.
+Reading the code found that a [reused result](../docs/internals/jobs.md#repeated-passes) had lost the seed that it hands on, which would end its lane early.

@@ -20,7 +20,7 @@ A design can refuse such a write, or keep it. To refuse it, word from a holder o
 ## How it works
 
 Puts and deletes that would need over three holders ask none, and the log marks their chunk. A holder that has lost its disk can sync nothing more, so the trim either waits or parks the range, and the chunk stays.
-[Giving up](../docs/store.md#lost-ranges) replays the marked writes, and commits the records with the emptying. Narrow writes, updates, loads and clusters of up to nine nodes ask as before, so no test of loss-307 changed.
+[Giving up](../docs/internals/store.md#lost-ranges) replays the marked writes, and commits the records with the emptying. Narrow writes, updates, loads and clusters of up to nine nodes ask as before, so no test of loss-307 changed.
 
 | question | answer, and why |
 |---|---|

@@ -1,6 +1,6 @@
 # A timedelta times a large literal wrapped round
 
-**Found by** `random_operations.py`, which was written for the audit of [rewrites](../../docs/rewrites.md).
+**Found by** `random_operations.py`, which was written for the audit of [rewrites](../../docs/internals/rewrites.md).
 
 **How it showed.** In native code `gap * 2**53` gave a wrong timedelta, and no `OverflowError`.
 

@@ -1,6 +1,6 @@
 # A value from an earlier turn of an inner loop was made anew
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), reading the algebra of terms.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), reading the algebra of terms.
 
 **How it showed.** A helper that kept the last match of a loop, as in `for a in range(n): if a % 3 == 0: key = (a, -a)`, was counted under the key of the loop's last
 turn. The receipt said `parallel`.

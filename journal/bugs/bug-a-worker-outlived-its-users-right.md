@@ -2,7 +2,7 @@
 
 **Problem.** A delta goes on growing in whoever has mapped it, and a worker is reset only when another user needs it. So after a user lost the right to a table,
 the worker of their last piece stayed for up to `worker_idle_time`, five minutes, with that table's new records arriving in its memory. The
-[threat model](../../docs/security.md#between-users) lets that user's machine code run on in it.
+[threat model](../../docs/operations/security.md#between-users) lets that user's machine code run on in it.
 
 [One table for each worker](../many-users.md) had closed the direct way out, since the worker gets no further piece. Side channels were left: processor time, and the file offsets of
 descriptors that two of a job's workers were both sent. A worker with a page file also serves all of its job's tables, with one table's shelf. This was found by reading. No leak was tried.

@@ -1,6 +1,6 @@
 # An instance of an enum that is no member became a member
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), asking what an enum's `_missing_` may return.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), asking what an enum's `_missing_` may return.
 
 **How it showed.** An object made with `object.__new__(Code)`, as some `_missing_` methods make them, had in pieces the name of the member with its value.
 

@@ -1,6 +1,6 @@
 # Equal keys of different kinds were taken for different ones
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), reading `analysis/classify` and the algebra of terms.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), reading `analysis/classify` and the algebra of terms.
 
 **How it showed.** With `d[local] += x` and `d[utc] = 0` for one instant in two zones, the sum ignored the resets. A dict that began with the key `(2+0j, "a")` lost that entry's
 value when the loop used `(t.k, "a")`.

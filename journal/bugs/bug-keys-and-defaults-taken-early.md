@@ -1,6 +1,6 @@
 # Keys and defaults were computed at another time than in CPython
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), reading the emitter and the routes.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), reading the emitter and the routes.
 
 | how it showed | cause | fix |
 |---|---|---|

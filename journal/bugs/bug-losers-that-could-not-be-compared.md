@@ -1,6 +1,6 @@
 # A sort that is cut missed the error of two losers
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), reading the handlers and the machine's operations.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), reading the handlers and the machine's operations.
 
 **How it showed.** `sorted(pairs)[:3]` returned three pairs where CPython raises `TypeError`, because two losers tie and then have dataclasses without an order, an enum's members, a date and a
 datetime, or a list and a tuple. And in native code `([1], 2) in d.items()` was false, and did not raise.

@@ -43,6 +43,6 @@ In a short trial on random plain files, the same 19 were refused before and afte
 ## What is left is a limit
 
 A total that nothing marks is byte for byte a record, and to stop there would refuse ordinary files. Release 0.5 listed this as a bug. An independent reviewer (a model) judged it a limit, and we agree: the table has every row of the file,
-with its values as written, and a job over it gets the answer that CPython gets over the file. Nothing is dropped, changed or guessed. [The manual](../../docs/loading.md#totals) lists such rows.
+with its values as written, and a job over it gets the answer that CPython gets over the file. Nothing is dropped, changed or guessed. [The manual](../../docs/guide/loading.md#totals) lists such rows.
 
 The six expected failures became `test_a_total_that_nothing_marks_is_loaded_as_it_is_written`, which checks just that, and that `--totals` leaves each out by its line.

@@ -24,7 +24,7 @@ The log orders everything but sees only each chunk's key bounds. Replicas see ke
 
 ## The design
 
-[The store](../../docs/store.md#conflicts) has the steps. The hold is a courtesy; safety comes from the condition on the commit, that the hold has stood since the last checked epoch.
+[The store](../../docs/internals/store.md#conflicts) has the steps. The hold is a courtesy; safety comes from the condition on the commit, that the hold has stood since the last checked epoch.
 
 - **New commands wrap the released ones**, whose bytes and meaning stay. The saved state gets format 3, for the holds.
 - **A batch is held, not its chunk**, since a chunk mixes tables. The chunk is disowned, so a late copy of the command cannot commit the batch. The price is that a held batch is stored again.

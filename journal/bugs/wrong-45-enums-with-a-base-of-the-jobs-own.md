@@ -1,6 +1,6 @@
 # An enum with a base of the job's own was taken for its value
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), reading the five places that compare values.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), reading the five places that compare values.
 
 **How it showed.** With `class A(Base)` or `class A(Mixin, Enum)`, a `Counter` merged `A.X`, `B.X` and `1` into one key.
 

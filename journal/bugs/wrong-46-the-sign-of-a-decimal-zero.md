@@ -1,6 +1,6 @@
 # Subtracting an int zero lost the sign of a Decimal zero
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), reading the proofs of sums.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), reading the proofs of sums.
 
 **How it showed.** `left -= 0` gave `Decimal('0')` for `Decimal('-0')`, from a negative zero, or from any zero under `ROUND_FLOOR`.
 

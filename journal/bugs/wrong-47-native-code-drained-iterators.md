@@ -1,6 +1,6 @@
 # Native code drained iterators that CPython leaves half read
 
-**Found by** the audit of [rewrites](../../docs/rewrites.md), reading the machine's operations.
+**Found by** the audit of [rewrites](../../docs/internals/rewrites.md), reading the machine's operations.
 
 **How it showed.** After `s.isdisjoint(it)`, `s.issuperset(it)`, `heapq.nlargest(0, it)`, or a `sum(it)` or `max(it)` whose error was caught, `it` was empty.
 A sliding window with `maxlen=0` missed its `IndexError`.

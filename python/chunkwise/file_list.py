@@ -1,5 +1,5 @@
-"""Which files the paths of a load mean, by the rules of docs/loading.md: a file is loaded once, or
-passed over by a rule, or stops the load.
+"""Which files the paths of a load mean, by the rules of docs/guide/loading.md: a file is loaded
+once, or passed over by a rule, or stops the load.
 
 The program lists text files, for both clients. This is its src/cli/load/file_list.cpp for Parquet,
 which is read without the program. tests/system/test_file_lists.py runs both on the same trees."""

@@ -1,4 +1,4 @@
-"""Records in the packed format of docs/http-api.md, a column at a time."""
+"""Records in the packed format of docs/guide/http-api.md, a column at a time."""
 
 import functools
 import itertools

@@ -1,5 +1,5 @@
 // The parts of CPython that are laid out otherwise in each of the versions that have a runner
-// (docs/environments.md). Frames are in frontend/place.cpp. Use these, and not the fields.
+// (docs/guide/environments.md). Frames are in frontend/place.cpp. Use these, and not the fields.
 #pragma once
 
 #include <pybind11/pybind11.h>

@@ -1,6 +1,6 @@
 // Small state that never forgets its start is cheaper to move than the records that change it. So
 // it is *relayed*: the pieces run one after another, and each hands the carry to the next.
-// docs/in-order.md compares that with the other ways.
+// docs/internals/in-order.md compares that with the other ways.
 #pragma once
 
 #include "pass/rounds.h"

@@ -1,4 +1,4 @@
-// What pieces may do with the values of an environment's packages (docs/environments.md).
+// What pieces may do with the values of an environment's packages (docs/guide/environments.md).
 //
 // To the analysis each is a kBuilt, which never changes: pieces stop at a step that would change
 // one (cpython/package_calls.h). NumPy's numbers are Values like any other. Arrays, frames and

@@ -1,6 +1,6 @@
 // A process's state before it has met any user, and the way back to it: a reset. The way back holds
 // even if a job has taken the process over, so one process can serve many users in turn
-// (docs/security.md has the argument). For a process with one thread.
+// (docs/operations/security.md has the argument). For a process with one thread.
 //
 // What the process has written is moved to a sealed file and mapped privately, and every mapping is
 // sealed. The kernel then knows which pages may differ, and a reset copies just those. Page tables

@@ -1,4 +1,4 @@
-// A conda or venv prefix that jobs may run in (docs/environments.md). Plain values.
+// A conda or venv prefix that jobs may run in (docs/guide/environments.md). Plain values.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,5 @@
-"""Rows in the order of their keys' hashes, and folded on their way; see docs/exchange.md."""
+"""Rows in the order of their keys' hashes, and folded on their way; see
+docs/internals/exchange.md."""
 
 import textwrap
 from collections import Counter

@@ -1,4 +1,5 @@
-"""Jobs that only just miss the conditions of a rewrite (docs/rewrites.md), against CPython."""
+"""Jobs that only just miss the conditions of a rewrite (docs/internals/rewrites.md), against
+CPython."""
 
 import pytest
 import tables

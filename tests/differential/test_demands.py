@@ -1,4 +1,4 @@
-"""Sorted lists of which a job wants an end or a few ranks; see docs/sorted-lists.md."""
+"""Sorted lists of which a job wants an end or a few ranks; see docs/internals/sorted-lists.md."""
 
 import pytest
 import tables

@@ -20,7 +20,7 @@ def job(txns, source):
 PARAMETERS = {"factor": 2.0, "source": 3}
 EXAMPLES = [
     pytest.param(text, id=f"{page.stem}-{number}")
-    for page in sorted(tables.ROOT.glob("docs/*.md"))
+    for page in sorted(tables.ROOT.glob("docs/**/*.md"))
     if page.stem not in CLIENTS_PAGES
     for number, text in enumerate(
         re.findall(r"^```python\n(.*?)^```", page.read_text(), re.S | re.M)

@@ -1,4 +1,4 @@
-"""Dicts, sets and lists that stay in the cluster; see docs/held-collections.md."""
+"""Dicts, sets and lists that stay in the cluster; see docs/internals/held-collections.md."""
 
 import pytest
 import tables

@@ -1,4 +1,4 @@
-"""Which way state takes when it needs the records in order (docs/in-order.md)."""
+"""Which way state takes when it needs the records in order (docs/internals/in-order.md)."""
 
 import textwrap
 

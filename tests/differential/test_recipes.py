@@ -1,4 +1,5 @@
-"""Large collections are computed only as far as they are read; see docs/lazy-collections.md."""
+"""Large collections are computed only as far as they are read; see
+docs/internals/lazy-collections.md."""
 
 import textwrap
 

@@ -1,1 +1,1 @@
-"""Records what clients see of a failing cluster, and checks it. See docs/checking.md."""
+"""Records what clients see of a failing cluster, and checks it. See docs/internals/checking.md."""

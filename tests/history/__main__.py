@@ -10,7 +10,7 @@ from .transports import Cluster
 
 
 def _parse():
-    parser = argparse.ArgumentParser(prog="history", description="See docs/checking.md.")
+    parser = argparse.ArgumentParser(prog="history", description="See docs/internals/checking.md.")
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("local", help="start a cluster, record it under faults, and check")
     local.add_argument("--nodes", type=int, default=5)

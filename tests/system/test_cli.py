@@ -1,4 +1,4 @@
-"""The `chunkwise` program as docs/cli.md describes it."""
+"""The `chunkwise` program as docs/guide/cli.md describes it."""
 
 import json
 import os

@@ -14,7 +14,7 @@ import pytest
 from local_cluster import LocalCluster, find_program, free_ports
 
 ROOT = Path(__file__).resolve().parents[2]
-PAGES = {page.stem: page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]}
+PAGES = {page.stem: page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]}
 USERS_PAGES = ["backup", "cli", "http-api", "loading", "security"]
 ENVIRONMENT = {
     **os.environ,

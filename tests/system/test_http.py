@@ -1,4 +1,4 @@
-"""The HTTP API as docs/http-api.md describes it, without the Python client."""
+"""The HTTP API as docs/guide/http-api.md describes it, without the Python client."""
 
 import http.client
 import itertools

@@ -1,4 +1,4 @@
-"""The procedure of docs/operations.md for a secret or token that has leaked."""
+"""The procedure of docs/operations/operations.md for a secret or token that has leaked."""
 
 import itertools
 import re

@@ -1,5 +1,5 @@
-// Which files the paths of a load mean, by the rules of docs/loading.md: a file is loaded once, or
-// passed over by a rule, or stops the load. Failures throw kInvalidInput.
+// Which files the paths of a load mean, by the rules of docs/guide/loading.md: a file is loaded
+// once, or passed over by a rule, or stops the load. Failures throw kInvalidInput.
 //
 // The client reads Parquet without this program, so python/chunkwise/file_list.py has the same
 // rules. tests/system/test_file_lists.py runs both on the same trees.

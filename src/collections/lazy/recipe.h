@@ -1,7 +1,7 @@
 // A *recipe* is a loop whose collections have not been computed: its program, the values that its
 // variables had at its entry, and the keys that it reads of the job's snapshot. It can be run at
-// any time, whole or in a changed form. docs/lazy-collections.md says why that is exact. For the
-// driver's thread only.
+// any time, whole or in a changed form. docs/internals/lazy-collections.md says why that is exact.
+// For the driver's thread only.
 #pragma once
 
 #include <memory>

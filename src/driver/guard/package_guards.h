@@ -1,6 +1,6 @@
-// What the guards make of an environment's packages (docs/environments.md). A package may read its
-// own files and settings, call its own machine code and time itself. What would change a job's
-// answer is refused as it is for the job's own code.
+// What the guards make of an environment's packages (docs/guide/environments.md). A package may
+// read its own files and settings, call its own machine code and time itself. What would change a
+// job's answer is refused as it is for the job's own code.
 #pragma once
 
 #include <pybind11/pybind11.h>

@@ -1,6 +1,6 @@
 // Keeps one job going while nodes fail, on its driver's node. Once the job has proved long, this
 // takes checkpoints in the background, keeps two copies of their tables, and moves those off nodes
-// that are lost, slow or about to stop. See docs/long-jobs.md. For the node's thread only.
+// that are lost, slow or about to stop. See docs/guide/long-jobs.md. For the node's thread only.
 #pragma once
 
 #include "jobs/checkpoint/checkpoints.h"

@@ -1,4 +1,5 @@
-// Lists that a loop fills, uses when they are full, and empties (docs/environments.md#batches).
+// Lists that a loop fills, uses when they are full, and empties
+// (docs/guide/environments.md#batches).
 //
 // Each becomes a dict's entry at the batch's number, which follows from a running count. That is
 // state at a key, so the items are regrouped and each batch is one piece's work.

@@ -1,5 +1,5 @@
 // Joins a loop that fills collections, the *builder*, with a later loop over one of them, the
-// *reader*, so that they are never made. docs/lazy-collections.md has the argument.
+// *reader*, so that they are never made. docs/internals/lazy-collections.md has the argument.
 #pragma once
 
 #include <span>

@@ -1,5 +1,5 @@
 // Whether some of the collections that a loop fills could be computed later, from copies of the
-// values that its variables had at its entry. docs/lazy-collections.md has the argument.
+// values that its variables had at its entry. docs/internals/lazy-collections.md has the argument.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
-// Recognises folds in the trees that say what some slots hold after a region. docs/splitting.md has
-// the argument for each.
+// Recognises folds in the trees that say what some slots hold after a region.
+// docs/internals/splitting.md has the argument for each.
 #pragma once
 
 #include "plan/prove/update.h"

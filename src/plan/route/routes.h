@@ -1,6 +1,6 @@
 // Where a log goes when it stays in the cluster. Its calls become the rows of a scratch table, and
 // replaying them is a loop over that table, which is planned like any other: the next *stage*.
-// docs/regrouping.md has the argument.
+// docs/internals/regrouping.md has the argument.
 #pragma once
 
 #include "analysis/index_set.h"

@@ -1,4 +1,5 @@
-// Which of a log's rows the nodes may fold on their way. docs/regrouping.md has the argument.
+// Which of a log's rows the nodes may fold on their way. docs/internals/regrouping.md has the
+// argument.
 #pragma once
 
 #include "plan/route/routes.h"

@@ -1,4 +1,4 @@
-// Records by column, as the API's fast path carries them. docs/http-api.md has the format.
+// Records by column, as the API's fast path carries them. docs/guide/http-api.md has the format.
 #pragma once
 
 #include "base/error.h"

@@ -1,4 +1,5 @@
-// The handlers of the client API, one for each row of docs/http-api.md. For the node's thread only.
+// The handlers of the client API, one for each row of docs/guide/http-api.md. For the node's thread
+// only.
 #pragma once
 
 #include "server/http/listing.h"

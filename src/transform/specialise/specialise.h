@@ -1,5 +1,5 @@
 // Partial evaluation of a loop's body on the structure of what the loop never changes, and on that
-// of the containers which each record makes for itself. See docs/specialising.md.
+// of the containers which each record makes for itself. See docs/internals/specialising.md.
 #pragma once
 
 #include <optional>
