@@ -1,6 +1,6 @@
 # Reading every rewrite for what it takes for granted
 
-[The table](../docs/internals/rewrites.md) lists the conditions, and every part has been read. One reading took in `analysis/classify`, `route`, `groups` and `write`, the regions and terms of `prove`,
+[The table](../tests/differential/conditions.md) lists the conditions, and every part has been read. One reading took in `analysis/classify`, `route`, `groups` and `write`, the regions and terms of `prove`,
 the emitter with its vector loops, the machine's operations, and most of `runtime`. Each doubt became a small job (all model-written), run against CPython in both engines, at three piece sizes,
 with nothing, some or all held.
 

@@ -132,3 +132,27 @@ On 16 threads the whole cluster spends 7.7 ns a record on the histogram, where o
 scan and the loop. That run was on a slower processor and could not be profiled, so how much of the gap is the
 processor, shared cores, or the cost of each piece and file is not known. Compiling for AVX2 costs the histogram
 0.7 ns and riskiest 2.5.
+
+## In detail, as of 0.6
+
+### Speed
+
+`build/bin/native_bench`: one core, 8 million stored records in pieces of 500,000, the job's first loop.
+Ranges are of three runs on a shared AMD EPYC VM with AVX-512, where the slower ends are other work's doing.
+
+| job | compile, ms | ns a record | of which the scan |
+|---|--:|--:|--:|
+| amount_histogram | 8-11 | 1.8-2.9 | 0.8-1.1 |
+| spend_by_category | 10-15 | 2.0-3.0 | 1.2-1.8 |
+| most_declined_merchants | 7-11 | 1.1-1.6 | 0.8-1.1 |
+| riskiest | 16-24 | 3.1-4.5 | 1.6-2.2 |
+| velocity | 16-23 | 2.9-4.1 | 0.5-0.8 |
+| unusual_amounts | 10-13 | 3.3-3.7 | 0.8-1.1 |
+| outliers | 12-13 | 1.3-1.6 | 0.7-0.8 |
+| longest_decline_run | 10-13 | 1.2-1.8 | 0.7-0.9 |
+
+These include checksums and decoding, but no float-sum summaries or merging. Loading an object takes under
+0.1 ms.
+
+`native_bench --source FILE 'job(x=1)'` times other jobs, such as those of
+`bench/workload/more_jobs.py`, and `--listing` prints their IR and assembly.

@@ -74,3 +74,54 @@ would be faster.
 ## Not done
 
 - A returned collection is pickled by the driver and unpickled by the client. That was 0.35 of 0.72 s for one job.
+
+## In detail, as of 0.6
+
+### Operations
+
+| operation | how |
+|---|---|
+| `d[k]`, `k in d`, `get`, `xs[i]`, short slices | fetched in batches |
+| `d[k] = v`, `del`, `setdefault`, `pop`, `add`, `discard`, `append`, a `defaultdict`'s inserting lookup | kept in the driver, as an overlay, and written back before the next pass |
+| `len`, truth | known |
+| a loop, a comprehension, or a function with a [model](../docs/internals/frontend.md) | a pass over its table |
+| `sorted`, `list.sort`, `most_common()` | [put off](../docs/internals/sorted-lists.md) until more than an end or a few ranks is read. A pass then takes the sort keys, and an exchange sorts by them and then by position |
+| `statistics.median`, `median_low`, `median_high`, `quantiles` | [selection](../docs/internals/sorted-lists.md), or else a sort; the library's own code then reads a few ranks |
+| `bisect_left`, `bisect_right` | the library's own search, which reads a few ranks |
+| `reversed(xs)` and `zip` of held lists and ranges, where a loop takes them at once; a long `xs[::-1]` | an exchange makes a rearranged copy |
+| a long slice that is written as `xs[a:b]`, `copy`, `dict(d)`, `set(d)`, `list(xs)` | shares the table |
+| `&`, `\|`, `-`, `^` on sets and keys; `\|=`, `&=`, `-=` on sets; `==` on sets and dicts | [put off](../docs/internals/held-collections.md), and then passes with a join; one set may be the driver's. After a few changes in place by such sets, it is filled if it fits; otherwise `-=` and `\|=` go to its overlay |
+| `tuple(items)`; `a, b = zip(*rows)` | a view of a list that nothing else holds. It serves loops, `len` and indexes. The columns share the table of `rows` |
+| `x.update(y)` and `x.extend(y)` on two variables, `+` on lists, `+` and `-` on Counters | a pass over each held operand |
+| in a loop over `d`, `d[k] = ...` at the loop's key, or a change to the value | the pass writes a new version |
+
+**Lookups.** A miss also fetches [the keys that seem to come next](../docs/internals/lazy-collections.md), so a
+walk costs a round trip for each level. Once the fetches have cost as much as filling would, the collection is filled.
+
+**Writing back.** The overlay, and any element that the driver has changed, become rows of a new table. The collection is
+filled instead if much of it has changed, if a new value does not fit its columns, or if its elements are shared.
+
+**Order.** Each row has the position of its first insertion. A loop reads a dict where it lies, and its calls carry those positions, [as after a regrouping](../docs/internals/regrouping.md).
+The rows are first sorted by position only if the loop stops, changes them, or logs calls from an inner loop.
+
+A set's order is CPython's own. When it can show, the driver works
+it out from the members' hashes (`program/set_order.h`), or has CPython apply the same operators to the same operands. `len`, `in`,
+and `sorted`, `min` or `max` without a key do not need that. Nor does a set of ints that has lost no member, if all are below the least size that its hash table can have: its order is theirs, and the cluster sorts it.
+
+**Loops that commute.** A loop needs no order if it only counts, sums ints, keeps extremes or fills flat collections (`collections/lazy/any_order.h`). It goes through the set as that lies.
+A dict, set or list that it fills then has no known order either. That may be measured, looked into, or read by such a loop, which includes taking its best few if they do not tie. For any other use the job
+[starts again](../docs/internals/frontend.md). So such a loop is tried only if the set's order does not fit in the driver, or if the results seem to be ranked or only looked into.
+
+**Sorts.** The types of the sort keys must be totally ordered, and each key at most 1,365 bytes when encoded.
+A named tuple counts as a tuple, unless its class has its own `__lt__` or `__eq__`.
+Otherwise the list is filled and CPython sorts it, or raises.
+
+**Rearranged copies.** CPython's `reversed` and `zip` see changes to their lists. If one changes during the loop, the job
+[starts again](../docs/internals/frontend.md) and fills it (`collections/demands/by_position.h`).
+
+**A few large values.** A dict such as `seen[t.channel].add(t.account)` stays in the driver, and each large value is a stand-in
+([groups](../docs/internals/regrouping.md)). So does a dict of such dicts. The values are reached by key, or by a loop over `items()` or
+`values()`, also through `sorted`, `max`, `min` and `enumerate`. `dict(d)` and `d.copy()` share them, and `s.union(*d.values())` is a chain of `|=`.
+
+**Tiny ones.** A tiny collection is filled for a pass over the table, since sending
+it whole costs less than a join.

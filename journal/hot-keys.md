@@ -110,3 +110,32 @@ and is now skipped like any other. None of these jobs meets the goal of 1.5 time
   rounds of forecasts first.
 - Windows that do converge cost 450 ns a record or more (1.4 to 10 s for `peak_spend_in_window`), for the same reason: a window is converted at every checkpoint.
 - A sort with a key function, or a loop over indexes, in a group's closing code gathers the list in one piece, once.
+
+## In detail, as of 0.6
+
+### Hot keys
+
+| a key that spans pieces, with | is |
+|---|---|
+| state that forgets, such as a window | guessed and repaired, side by side |
+| other bounded state | one lane through the key if it is small. Otherwise the largest keys are split if that takes only folds and running totals, and the rest are [forecast](../docs/internals/passes.md) |
+| a list, set or dict that grows (`groups/growth.h`) | skipped by the first round, which counts its records. It is then one lane, or **split** |
+
+Keys are split in turn while lanes run side by side, so each further key must be larger to be worth splitting. That goes for any form of the loop (`src/collections/hot`).
+A key of middling size stays in a lane if its state is no list, is still small after its first pieces, and needs more than folds.
+
+1. The finished piece program, with the key a constant and its carry at the first seam, is **planned again as a loop of its own** (`groups/excerpts.h`).
+   A set of devices is then state at another key, which is regrouped. A list is held.
+2. The driver steps through the code that closes the group. A loop over a held value is a pass, and a median or a sort is
+   [the cluster's](../docs/internals/held-collections.md). So are `nlargest`, `nsmallest` and a sort by a key, if that function holds only scalars of the group.
+3. The calls that these make are listed in order, and made to the pass's own sinks once all other links chain, when float sums can be guessed. So the key comes to one ordinary link.
+
+A key's state is often made by a record deep inside it, where a filter first passes. The pieces up to that record all start from the same carry at once, and count as far as they chain.
+
+None of this touches the job's objects, so any step may give up. The receipt then says `partly`, and which of these happened.
+
+| if | then |
+|---|---|
+| the key's updates depend on one another | one piece takes just the fields that they need |
+| the closing code needs a large value whole | one piece is given it, once |
+| the key's state is made afresh again and again, or its loop cannot be planned | one lane goes on from there |

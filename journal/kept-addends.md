@@ -43,3 +43,28 @@ masked vectors, as an ungrouped sum was. That took the job from 15.7 to 8.9.
 ## What is left
 
 `outliers` still makes two passes and three rounds. In a cgroup of 2,200 MiB, nine workers' shelves took 400 to 600 MB that the page cache could have had.
+
+## In detail, as of 0.6
+
+### Sums
+
+Ints, Decimals and timedeltas are totalled in any order. The driver checks that this was exact: a float
+start must be whole and stay under 2^53, and a Decimal sum must fit the context's precision. Otherwise
+the pass is run again with the addends in order.
+
+Floats take two rounds. While a sum stays inside one power of two, adding x moves it by a whole number of
+ulps that depends only on x and the sum's last bit.
+
+1. Each piece reports its rough sums, which give a guess of where each piece's sums start.
+2. Each piece folds from that guess, for both last bits. It reports the two distances and the lowest and
+   highest point of each run, and lists only the addends near a power of two.
+
+The head of each other cell adds up its pieces' rough sums, sends the driver one result for each run of keys, and keeps the rest
+(`jobs/withheld.h`). The driver guesses where that run starts, and the head works out each piece's guess. What a head keeps is bounded in size and time. If it has forgotten or been replaced, the pass takes a round more.
+
+The first round leaves each piece's addends on a *shelf*, memory that one user's workers on a node share (`runtime/shelf.h`), and the second
+takes them from there. They take 8 to 10 bytes each, within `kept_addend_bytes` for each worker. The piece reads the table again if they did not fit, fail
+their checksum or are on another node, and if it has over 65,536 groups, writes rows or reads a scratch table.
+
+Neighbouring runs join as results merge. The driver walks them with the true sum and checks their bounds. If one fails, the pass is run again
+with every addend listed. A sum with only a few addends for each group in a piece is listed. If the whole table has few addends, all are listed, and there is no second round.

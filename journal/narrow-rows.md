@@ -99,3 +99,52 @@ For a row of 20 bytes, in `merchant_decline_bursts` before its columns were cut:
 5. Computed texts are interned, and copied again into their column: 128 ns of the job with a text for its key.
 
 Not tried: sending rows while the scan runs, which saves waiting and no processor time; compiled code that writes narrow rows itself; keys of several words.
+
+## In detail, as of 0.6
+
+### Measuring
+
+`bench/large_state.py` runs jobs with large state as the table grows, and `bench/spilling.py` under a small memory limit.
+
+#### Cost of a row, and growth
+
+`python3 bench/large_state.py --records N` runs the graph, regrouping and join jobs on a narrow table, and the smallest job of each shape (`bench/workload/shapes.py`). `--check` compares with CPython.
+
+Processor ns a record, of all processes, on one node of two workers with `job_memory_bytes=256M`, so that most of the larger table's jobs spill. The AMD EPYC VM had a load of 80 to 115 on 32 threads.
+Each figure is the mean of three runs on a fresh node, the first of which compiles. That weighs more on the smaller table, so the growth is understated. Only the smaller table's answers were checked.
+
+| job | 2 million records | 20 million | time grows by |
+|---|--:|--:|--:|
+| `last_by_key` | 128 | 90 | 7.0 |
+| `merchant_jumps` | 296 | 236 | 8.0 |
+| `distinct_counts` | 479 | 486 | 10.1 |
+| `reciprocal_pairs` | 406 | 310 | 7.7 |
+| `amount_percentiles` | 173 | 106 | 6.1 |
+| `median_by_country` | 193 | 140 | 7.2 |
+| `merchant_outliers` | 215 | 248 | 11.5 |
+| `distinct_members` | 125 | 145 | 11.6 |
+| `pair_join` | 217 | 296 | 13.7 |
+| `sorted_lists` | 248 | 658 | 26 |
+
+**Two took over 12 times the time for ten times the records.** `sorted_lists` has a hot key, whose list there is about as large as the limit.
+Jobs with large state take four to eleven times as long as C++ written for each. The [journal](narrow-rows.md) says where that goes, and has [release 0.1](exchange-figures-of-0-1.md) on 100 million records.
+
+#### Messages
+
+[`bench/growth.py --fixed --jobs account_rank --methods`](../docs/internals/benchmark.md) counts what each node sends for a job, by method, on two sizes of cluster.
+`jobs_test --gtest_filter='ExchangeAtScale*' --gtest_also_run_disabled_tests` counts shuffles of rows of three ints on 1,000 simulated nodes. Messages include replies.
+Its rows are undealt, and the table is from before they were narrow. On 24 and 200 nodes, dealt rows then took 10 to 12% more bytes, and as many messages within 2%.
+
+| rows | writers | owners | messages | deliveries' mean size | most that a node delivers |
+|--:|--:|--:|--:|--:|--:|
+| 100,000 | 998 | 1 | 0 | | |
+| 2 million | 998 | 12 | 828 | 36 kB | 0.5 MB |
+| 50 million | 998 | 92 | 13,676 | 114 kB | 4.5 MB |
+| 6.4 million | one cell | 20 | 3,620 | 70 kB | 1.3 MB |
+
+#### A small limit, and a lost node
+
+`PYTHONHASHSEED=0 python3 bench/spilling.py` runs each kind of job on 16 nodes of one worker in four cells, with
+`job_memory_bytes` at 40 MiB, on 10 million records of up to 2 million accounts. A job's state is what CPython
+grows by when it runs the job. Every answer is checked. The second run loses a node. If the first spilled, that run counts
+only if the node had spilled rows. It was last run on [release 0.1](exchange-figures-of-0-1.md).

@@ -95,7 +95,7 @@ tuples of a country and an int from 263 to 69.
 **A loss.** `score_auc` sorts by keys of 23 bytes. Its nodes' part was a fifth to two fifths higher in each of three pairs, and the job 6 to 22%. Such a key is hashed at each of its three packings, though few repeat. Looking for repeats
 in only one hand of eight did not cure that.
 
-[Growth](../docs/internals/exchange.md#cost-of-a-row-and-growth) has two known causes left. Spilling adds about 25 ns a row, of which the largest item is clearing fresh pages. And a job whose state passes `hold_above` changes its plan.
+[Growth](narrow-rows.md#cost-of-a-row-and-growth) has two known causes left. Spilling adds about 25 ns a row, of which the largest item is clearing fresh pages. And a job whose state passes `hold_above` changes its plan.
 My guess for `sorted_lists` is that its hot key's list starts the job again; neither that nor `pair_join` was traced. A table with too many buckets for one deal now gets larger ones, of up to 4 MiB. In one pair that took
 `merchant_outliers` from 589 to 540.
 
@@ -116,3 +116,104 @@ A set of 200,000 ids still adds about 0.3 s in the cluster and 0.2 in the client
 
 `tests/jobs/exchange_scale_test.cpp` counts messages on 200 simulated nodes. `tests/exchange/foreseen_keys_test.cpp` checks the cuts from sketches. The differential runner now folds its tables through the real dealer.
 `test_buckets.py` has keys that turn out to be None, and Decimals with no word. The test across cells got smaller cells, since its few owners no longer needed two hops.
+
+## In detail, as of 0.6
+
+### From pieces to a table
+
+A piece writes a **run** of rows, which stays on its node; its result only names the run. The driver
+then names the runs of the results that it accepted, with each run's first position. So a run from a
+retry, a hedge or a wrong guess is never read, however it was cut.
+
+Rows are **packed** in batches of a few thousand, which are kept, sent, spilled and handed to workers as they are (`base/packed_rows.h`).
+
+A batch is **blocks** of up to 128 **narrow rows**, which all have one width. Each number is in a **lane** of its row (`base/narrow_rows.h`, `base/chunk_format.h`).
+
+| values | take |
+|---|---|
+| numbers | the bits that the block's range needs, or that of its differences |
+| Decimals of up to 16 digits; floats of whole hundredths; times of whole seconds or milliseconds | the bits of that count |
+| a few texts | a code |
+| other texts | mostly one copy in each batch. To be sent, those of up to 40 bytes keep only the bits in which they differ: four for a hex digit |
+
+A piece **deals** its rows as it makes them, to up to 256 **buckets** (`rows/run_dealer.h`). A bucket has the leading keys, or their hashes, that begin with
+certain bits, so all pieces choose much the same ones without being told. A small run joins neighbouring buckets. Where keys are few, a bucket of one key also says which positions it has, so that a hot key is cut between its runs.
+Rows are left undealt if they are very few, very long, or nearly in order.
+
+Pieces and nodes deal in the same way (`base/row_packer.h`). The lanes are guessed from the first rows, and widened when later ones do not fit. So a row moves to its bucket as a word or two, and gets its block's
+tighter lanes while it is still in the cache. A column of many texts takes a slower way beside the rows, in which a text of up to 15 bytes is two words (`base/text_ref.h`).
+
+A batch knows which keys it may have. One that lies between two cuts is passed on without being read.
+
+#### Placement
+
+A table is in the order of its key. The leading key may be **hashed**: it then sorts by a 64-bit hash first, so each key's rows are
+together and in order, but the keys do not rise (`Column::is_hashed`). Intervals, cuts, lookups and joins work alike in both orders.
+[Regrouping](../docs/internals/regrouping.md) says which tables are hashed.
+
+A table gets as few **owners** as its bytes need, starting with the driver's node. Each owner costs a message from every sender, so for a large table their number follows the root of its bytes.
+That weighs all those messages against the time for which one owner is busy. An owner's share is a small part of `job_memory_bytes`.
+
+A node's **seat** is its place in its cell. In a cluster of more than a few cells, owners take the driver's seat in every cell, then the next seat, and so on. An unusually small cell comes last. Each cell then has only a few, and other jobs' rounds
+go to their ranges' other holders. In a smaller cluster they go cell by cell. [Spared](../docs/internals/jobs.md) nodes are passed over.
+In large cells, so is a node that is a range's last free holder, until there are no others.
+
+Each run comes with a few **sketches** of its leading keys: the start of a hash, an int or time, or the start of a sort key (`base/key_sketch.h`).
+The first of these that applies gives the cuts:
+
+| table | cuts |
+|---|---|
+| its runs' keys hardly overlap | it **stays in place**: each node gets the intervals of its own runs, and only stray runs are dealt |
+| hashed | even parts of the hashes. A key that recurs among the sketches is weighed |
+| by value | from the sketches |
+| one with a hot key to cut, or with too few sketches | from a **sample** that the writers give, which costs one more step. With whole keys, and the columns and about the rows of an earlier such table, it takes that one's |
+
+A held dict's entries stay in place. So do a held list, rows at the source's leading key, and rows by a tuple that starts with it. They move if the table would be far more uneven than
+a spread one, or would leave little on each of many nodes.
+
+A table that moves takes the nodes and cuts of one that the job already has, if that is even enough, so that joining them moves nothing. A cut falls inside a value of the leading key only if that value
+is over half a node's share, so a hot key is spread by position. A table whose state cannot be carried across a cut asks for whole keys. Its pieces then begin where keys do, even inside a block.
+
+#### The shuffle
+
+A holder whose runs are tiny sends copies with its answer. Its head keeps them, or passes them on to the driver's node if the whole cell's are that small (`jobs/small_runs.h`).
+The table is then gathered from those nodes, unless one is gone. So on 1,000 nodes a table of 100,000 narrow rows takes no message at all.
+
+Other runs are **shuffled** in one step, which a node takes once however often it is asked. The driver's node sends one message to each cell for it. A batch that straddles a cut is dealt again, in waves on the
+node's `cpu_threads`, into a **hand** for each interval of keys. Writers and forwarders also read a bucket to [fold](../docs/internals/regrouping.md) its rows, where that is exact and for as long as it pays.
+
+Rows wait until those for one node make a large message. Only a few megabytes are under way from a node or to one, and less on one connection, so other traffic does not queue behind them. An answer to any of these calls counts as a sign of life.
+
+| rows go | when |
+|---|---|
+| straight to their owners | within one cell or seat, or in a cluster of a few cells, unless the next is cheaper |
+| through a few **forwarders** among the owners, which pool them | the messages saved cost more than sending the rows twice |
+| through the node of the writer's cell in each owner's seat | in a larger cluster |
+| through the node in the writer's seat of each owner's cell | instead, if the owners take fewer cells than seats, or if one cell has written so much that a forwarder there would get three owners' shares |
+
+A forwarder deals rows as they come, and waits only for its own writers. So a node has at most about 160 peers, and 62 in a cluster of 32 cells.
+
+Runs are used up as they are dealt.
+
+#### Parts
+
+An owner makes its **parts** when the table is first read, so a round that runs there needs no message for it. It checks that it has as many rows as it was sent. A part is a few megabytes of
+rows, still packed, in memory or a file that workers map (`exchange/part.h`). Pieces begin at its blocks.
+
+| rows | a block is | the node |
+|---|---|---|
+| sorted already | a batch of up to 4,096 | copies it |
+| for one stage | a bucket, in no order. The worker orders it in its cache, mostly by one count of its keys' high bits, and unpacks one column at a time | copies its batches |
+| of a sort, or another held collection | a batch of up to 4,096 | sorts each bucket, and packs it |
+
+An owner cuts its rows where their batches end, and deals the few that straddle. If a hashed table's rows must be dealt again anyway, as in a large cluster, their last sender deals them straight to the owners' buckets. A bucket that turns out far too large
+is cut again, by position if it is one key's.
+
+### Reading
+
+- A round on a scratch table runs where its parts lie, so iteration keeps its state in place.
+- A **side** is a scratch table that is merge-joined to the source by the start of its key. If only one of the two is hashed, the driver first has the side copied in the other order, once. A holder
+  fetches only the rows that its share's keys reach, and keeps them for later rounds. In a cluster of more than a few cells, a side of the job's table may be small, with far fewer owners than there are cells.
+  One node of each cell then fetches it for the others.
+- A round carries only the part of each table's placement that its receiver needs.
+- A **scattered** page looks up many keys with one message to each holder, through the heads.

@@ -54,3 +54,101 @@ joined before they become rows.
 
 Keyed state was at first never held, because its variable was left out of the logs. The answers were right, so only a probe
 showed it. `test_regrouping.py` now checks the probes.
+
+## In detail, as of 0.6
+
+### When a log stays
+
+Sinks that share no variable make separate logs. A log goes to the driver unless it uses a held variable or is too large.
+
+| log | too large above |
+|---|---|
+| folded, and its variables may be held | `hold_above` calls. Listed addends and large operands count by their size |
+| a list that is only appended to | the same |
+| any other | a small part of that |
+
+On a table of over 512 times `hold_above` records, a **pilot** finds that out before the first round. The driver runs the compiled loop on 16,000 records that its own node holds, which waits for no worker
+and no other node. From how many groups recur among the sample's four parts, it foresees how many the table has (`pass/pilot.h`, `plan/forecast.h`). It cannot tell for a loop with a join or a rare filter,
+or on a node without a replica.
+
+Pieces and merges then report that a log is too large, with the types of its values, and the round is run again with rows as its
+output. A job remembers this for each program, so an iteration pays once.
+
+- A round that has begun may pass the limit by up to eight times, if the driver has the memory, and replaying that costs less than another scan.
+- A piece gives up as soon as it is past that, or once its groups grow as if the whole table would pass it
+  (`runtime/group_forecast.h`). Its holder then skips the other pieces, and the round ends once over half of the holders have answered. Keys that are drawn evenly
+  from about half the limit may be taken for too many.
+- A loop that makes a call for every entry of a large held collection, or assigns a dict's entries from it, writes rows from the start.
+- Scalars get typed columns, dates and timedeltas included. So do the parts of tuples of up to 12 items, nested or not, and up to 32 parts of a record, an object,
+  a dict with fixed str keys or a list of fixed length (`src/program/packing.h`). A scalar of up to three kinds, such as an int among floats, gets a column for each.
+  Other values are encoded. A value that does not fit its columns costs one more round.
+
+### Making rows
+
+- Neighbouring statements that use one key, such as a test and then a store, are one call and one row (`plan/write/joined_calls.h`).
+- Several folds at one key, such as a count beside a sum of floats, are **unfolded** if one of them has a row for each call anyway. A record then makes one row for all (`plan/route/unfolding.h`).
+  In a table too small for [a hot key](../docs/internals/regrouping.md) to matter, a set of varied members counts as such a fold.
+- A field that an unfolded call has twice is kept once.
+- A kept record leaves out the columns that its stage never reads, if the stage takes each entry as it is completed (`plan/route/unread_columns.h`).
+- A key that may be None is expected not to be, so that its column can order the rows. A None then costs one more round.
+- Native code hands over its calls in **portions**, so its tables stay in the cache (`runtime/row_stream.h`). Each portion is folded
+  apart. A sink's portions grow while many of one's groups were in the one before.
+
+### Routes
+
+| rows are sorted by | for | the next stage |
+|---|---|---|
+| a key, then position | dicts and sets that each call uses at one key; lookups in a held collection | keeps or joins one key's entry at a time |
+| position | what is left after such a stage | has folds, carried state and further routes, as on the job's table |
+| position, or [not kept at all](../docs/internals/in-order.md) | tangled state, such as union-find | is one piece, which the driver runs in native code. The receipt says `partly` |
+| position | a list that is only appended to, or whose newest item alone changes | none: the rows are the held list |
+| the source's key | a new dict with an immutable value at each of a held collection's keys | none: the rows are the held dict |
+
+Up to eight large folded logs whose keys have one type are **joint**: they share one table, and one stage makes all their entries.
+
+Rows by a key are in the order of its [hash](../docs/internals/exchange.md), and so are the entries that their stage makes. These keep another order, so that less has to move:
+
+| rows | order |
+|---|---|
+| at the source's leading key, or by a tuple that starts with it | the source's. They are gathered where they already are |
+| joined to a held collection | that collection's |
+| with the type of the job's leading key, if their entries are held after the loop | by value, as the job's table is |
+
+#### Groups
+
+In a dict with a few large values, one row for each would put all its work in one place. So the log is parted by the dict's keys,
+one or two levels deep. Each **group** of calls gets a table and a route of its own, as if its value were the variable
+(`src/plan/route/groups.h`). The driver replays each group's first call, which gives the dict its order.
+
+| values | most groups | route |
+|---|--:|---|
+| lists that are only appended to | 16, or up to 64 if they are long | the rows are the held list |
+| sets that are only added to | likewise | one table for all, by member: a [family](../docs/internals/held-collections.md) |
+| other sets, dicts and Counters | 12 | a stage by key, for each group |
+
+The dict must start empty, or with values that are all alike and empty, and each call must make a missing value in the same way and then use that value alone. Only a dict of lists
+is parted if another pass over the table, a `while` loop or a loop over a `range` uses it.
+
+### Reading a held collection
+
+| lookups | how |
+|---|---|
+| at the source's leading key | a **side**: the entry arrives in further columns of the row. So does a constant with over `hold_above` entries |
+| at another key | the code that depends on them is logged, regrouped by that key, and joined there |
+| from an inner loop, over a held source | an earlier pass joins the keys that each row will look up, and gathers the entries in a small dict for that row. The keys must follow from the row alone, and the values be immutable |
+| `len`, truth | a constant |
+
+A collection that the loop does not change may instead be **sent whole** to every piece. The driver reads its rows as plain data,
+and makes no objects.
+
+It must fit in the driver, and one of these must hold. Its size counts its entries and their items.
+
+- No join can serve the loop, as with chains of lookups, a list's items, or a set in an operator.
+- A join would log a list, set or dict for each turn of an inner loop.
+- A join would need that earlier pass, or would decode a list, set or dict for each lookup. The collection is small, and
+  the source has several times its entries.
+- It is looked into at another key than the leading one. The same two conditions hold, and the source is far larger than it.
+- The job has [page files](../docs/internals/exchange.md), and the collection's rows are under `job_memory_bytes`. It is then never
+  fetched by an earlier pass.
+
+For any other use, the collection is filled.

@@ -53,3 +53,42 @@ No answer was wrong in any of these.
 | random windows on 12 real nodes in cells of 4, through 44 pauses and 20 kills | 1,160 runs, with over 2,300 seeds handed on and 28 divided by heads. The slowest took 20 rounds |
 
 Reading the code found that a [reused result](../docs/internals/jobs.md#repeated-passes) had lost the seed that it hands on, which would end its lane early.
+
+## In detail, as of 0.6
+
+### The carry
+
+State that pieces read as well as write is the **carry**. A piece's result is a list of **links**: each
+a stretch of keys with its carry in, its carry out and its calls. A pass is done when links chain from the
+loop's entry state, with carries equal in types and bits.
+
+| the piece starts | its carry |
+|---|---|
+| at the table's start | is the entry state |
+| on a new leading key, with only per-key state, or with a carry that the loop resets when that key changes | does not matter |
+| after a round of totals (running counts and sums) | is computed by a prefix scan |
+| anywhere else | is guessed to be the entry state, with checkpoints after 32, 1,024, 32,768, ... records |
+
+Where a guess was wrong, a further round runs from the carry before that seam to the first checkpoint that agrees. All broken seams are
+repaired at once.
+
+- **Lanes.** A piece that is shorter than the state's memory ends with a wrong carry too. So the repair before it runs on through it, as one
+  *lane* (`runtime/lanes.h`), and the store [hands the carry on](../docs/internals/jobs.md) within the round. A lane ends at a piece that
+  was long enough to forget its guess, or after a number of windows. It leaves out the pieces that had no records.
+- **Idle pieces.** A filter may leave the carry alone in many pieces on end. A repair goes into only two of them. If those hand its carry on unchanged, the next starts all the rest from it at once.
+- **Windows.** A long deque is named in links by its SHA-256. Its items travel compressed, and only from where a repair may
+  start (`runtime/sealed_carry.h`).
+
+State that does not forget, such as a hot account's running balance, often composes. From two runs of a link
+the driver learns, for each scalar in the carry, whether it forgets its start, keeps it, adds to it (perhaps with a modulus), or takes a
+maximum or minimum with it. A link that never made the state is taken to keep it. It forecasts every link's start by those rules and runs them all at once: three
+rounds for ints, Decimals and timedeltas, and five to eight for floats. A forecast is only a seed, so a wrong one costs a round.
+
+If no rule fits, the state may only be slow to forget, so longer lanes are tried. After that each leading key gets a lane, if no state outlives it; many such keys get theirs at once. Otherwise one lane goes on
+alone, and the receipt says `partly`. [Groups](../docs/internals/groups.md) go to that lane sooner, and so does
+state that its first repairs show neither to forget nor to follow a rule. What is known for that beforehand is [relayed](../docs/internals/in-order.md), and never guessed.
+
+#### Measuring
+
+`python3 bench/rounds.py --runs 5` counts the rounds and bytes of such loops on 24 nodes, with a very hot account. It was last run on [release 0.1](earlier-figures.md).
+A window comes to the driver about once for each piece, so a long one over the whole table costs pieces times its size.

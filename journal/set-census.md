@@ -42,3 +42,17 @@ A set of a family that is needed whole costs a round over all the family's rows.
 ## Tests
 
 `tests/differential/random_set_sizes.py` mixes measuring with aliases, changes in place, orders, lookups, later passes, `1` beside `1.0`, exits and unhashable members. `test_set_sizes.py` counts tables and censuses.
+
+## In detail, as of 0.6
+
+### Sets that are only measured
+
+An operator on held sets gives a **formula**, and makes no set (`collections/demands/set_formula.h`). Its `len` comes from a **census**, which counts members by the sets that they are in. One census answers every formula
+over its sets. Any other use evaluates the formula, on its operands as they were.
+
+| sets | a census takes |
+|---|---|
+| a **family**: up to 64 values of one dict, which a loop only adds to. Their members lie in one table, by member | one round for 12 of them, or unions of them: those asked for, and the next in the order of their keys |
+| any others, or dicts' keys | one join for each but the first |
+
+A formula has at most 12 such sets, and one family. Up to eight other sets can join a family's census, as sides. An operator is applied at once if an operand is a set in the driver, other than an empty one, or is an operator's result that has been made.

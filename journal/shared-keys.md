@@ -35,3 +35,20 @@ The further steps are mostly the hot account's, and ask only its holders. It has
 
 One seed of `random_local_keys.py` ended the driver in one run of eight. When a log of the plan in place proved too large, its sink's number was looked up in the loop's own plan, which had fewer sinks. It could only spoil a guess or crash.
 A large log now names its plan.
+
+## In detail, as of 0.6
+
+### Local keys
+
+A key is **local** if, in the data, it comes with only one leading key, as a card does with its account. State at local keys is kept for one leading key at a time,
+and no record is regrouped (`src/plan/route/local_keys.h`, `src/pass/key_check.h`).
+
+1. A pilot shows whether that is likely, and whether keys recur often enough to pay for it. `explain` gives both prices.
+2. The loop is cut down to the keys that it may use. Each distinct pair of a key and a leading key is regrouped once.
+3. If no key has two leading keys, the loop is planned again with that fact.
+
+In a large table a few keys are **shared** by several leading keys, their owners. The number that is allowed grows with the table, up to a limit (`pass/shared_keys.h`).
+The loop, cut down to that state, first runs on the owners' records, to find what each leaves for the next. The pass then starts each owner from that.
+The records are regrouped as usual if more keys are shared, if an entry passes through more than a few owners or through a hot key, or if the pass stops.
+
+It is tried on a large table, for dicts and sets that start empty, and whose keys follow from the record alone.

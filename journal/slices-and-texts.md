@@ -33,3 +33,20 @@ the very code that it would have, and the lowering inlines its syntax. Giving te
   It now assigns each name, and `test_rules_as_text.py` goes through a real client.
 
 `eval` without a dict of names still keeps all the job's collections in the driver, and `exec` is not followed. The other tests are `test_slices.py`, `test_texts.py` and `random_merges.py`.
+
+## In detail, as of 0.6
+
+### Indexes
+
+The table, like a second table, finds an index, a slice or a random sample with a pass that counts (`positions.h`). A long slice of the table that is only read as a sequence
+becomes a *stretch*, the table between two keys, so loops over it are passes. After a few passes for single items, a short table is built. A long table gets *fences*, the keys of evenly
+spaced records, and each later pass reads only between two of them. The records around a scattered index are kept, until the job has used half of its memory (85% for a second table); then new ones replace old ones.
+A sweep by index keeps none, unless it is not the first over a second table. After the first few, short slices keep the records around them in the same way, but never build the table. A second table of up to 20,000 records is built once it has had a loop for each of its records, and at least 1,000 loops, or 32 inside a loop over a table.
+A comprehension over the table is a [lazy collection](../docs/internals/lazy-collections.md), like a list that a loop fills.
+
+### Records and results
+
+A record has the columns that the job's source names. Any other is fetched when it is read, together with that of the records made just after it (`cpython/records.h`).
+
+A held result is pickled straight from its rows, and a result of plain data from its objects (`driver/result`). CPython's pickler takes the rest, with a recipe for each object from the table of types
+(`packing/support/rows.py` and `returning.py`). The first two are only faster ways for the same rows.

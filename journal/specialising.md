@@ -95,3 +95,36 @@ The counters were read for the loops of all 126 jobs that `native_bench` can rea
 | `late_empty_containers` | not used | not measured | unproved |
 
 None has been removed. The scout should go first; that would cost `velocity` 4.7 ns a record.
+
+## In detail, as of 0.6
+
+### What is built into the code
+
+| in a variable that the loop never changes | becomes |
+|---|---|
+| lengths, kinds, None, bools inside containers, and which function is where | *structure*: the code depends on it |
+| a str or int that is used as a key, an index or a column's name, or a str that is compared with another fixed value | structure |
+| any other number or text | a parameter of its own, so a fresh value needs no compiling |
+| a list, dict or object that is needed whole | a lookup from its variable, so the analysis sees what becomes of it |
+
+| code | becomes |
+|---|---|
+| a `for` over a fixed container, a record's own, a view, `zip`, `enumerate`, or a `range` of literals or lengths | its turns, one after another |
+| `getattr(record, name)` | that column. If the name is not known: a choice among the columns that the loop's texts name |
+| a call of a function that was found in fixed data; recursion on fixed data | the function's body |
+| a list, dict or object that the record makes | its entries, until something needs the whole. A list or a dict may have entries that only some paths make |
+| tuples, lists, dicts or objects that several paths make, as a helper with several `return`s does | one, entry by entry, if nothing else holds them |
+| `update`, `extend`, `subtract`, `\|=` and `+=` with those, a view, `zip` or keywords | one change for each item |
+| a lookup in such a dict at a key that is not known; `(good, bad)[flag]` | a lookup of the entry's number, and branches |
+| `len`, `sum`, `min`, `max`, `any`, `all`, `tuple`, `in`, `index` and unpacking, on those | arithmetic and branches |
+| `list`, `dict`, `copy`, `+`, `*`, `\|` and slices, on those | another container of the record's own |
+| `join` of up to 8 fixed texts, each of which may be absent | a lookup among all the results |
+| `bisect` in a fixed list | a comparison with each item if there are at most 32, and otherwise a tree |
+| `math.dist` | `math.hypot` of the differences |
+
+An attempt assumes the best. If a container changes in a loop that stays a loop, or is in memory on only one of two paths that meet, the
+attempt starts again and leaves that container as it was written. A loop stays a loop if unrolling would write more than 1,000
+instructions, or if it has over 64 turns and unrolling shows nothing new. If the new body is split less well than the old, the old one is used.
+
+A choice among the loop's own containers, such as `bad if t.is_fraud else good`, would tie their updates together. So the code that uses
+the chosen one is then copied into each side of the branch (`normalize/choices.cpp`).

@@ -69,3 +69,57 @@ Of the tester's jobs, these went from the Python engine or the driver to paralle
 - **Still in the driver:** `__getattr__`, descriptors, `cached_property` or `itertools.count` on an object that the loop makes, `lru_cache` on a method, `@contextmanager`, `singledispatch`, `SimpleNamespace(...)` and `vars()` in a loop, `ChainMap`,
   a subclass of `dict` or an `array` for each key, keys with their own `__hash__`, a loop over a `frozenset`, and `0 | flag`.
 - **Parallel, but in the Python engine:** a special method that a sort or a key function calls, `np.log10`, and `np.mean` of a list. `pd.Timestamp(t.ts).floor(...)` as a key timed out.
+
+## In detail, as of 0.6
+
+### Lowering
+
+| source | IR |
+|---|---|
+| a function, class or module that the loop does not rebind | resolved; the job's own are inlined, but for one that returns a call of itself |
+| other live data | a variable, so new parameters give the same program |
+| a local that is written before it is read, and dead afterwards | a register |
+| an object that is used only through its attributes | a variable for each attribute |
+| an object or function from before the loop that it puts in a list, uses as a key or keeps as a state | a number, if the loop changes it or the plan is otherwise not parallel. Its attributes stay variables, and each use is a choice among at most 48 objects (`numbering.cpp`) |
+| `random`, `randrange`, `randint`, `uniform`, `choice` or `getrandbits` of a seeded generator | the generator's own steps, on a list of its state (`models/draws.py`). They run in order |
+| a method of an object in a container | inlined for each class that can reach it (`receivers.h`) |
+| a method that is a generator in some of those classes | the loop over it, once for each class |
+| `setattr`, and `getattr` beside it, on a dataclass | a branch for each field |
+| an attribute that is the same in every instance, and never assigned | a variable |
+| a small list or dict of functions, objects or column names | unrolled; other data is left to [specialising](../docs/internals/specialising.md) |
+| `map`, `filter`, most of `itertools`, and `zip` with a generator or `*rows` | their models, inlined, if the iterator is used on the spot |
+| an operator, a truth test, a call, `len`, `in`, a subscript, `for`, `with`, `str`, `abs` or `float` on the job's own object | its [special method](../docs/internals/frontend.md), inlined |
+| a container with several names, such as a counter that rules share | one variable |
+| an attribute that the loop assigns first, or that a class or a function holds | a variable (`births.h`) |
+| an `array`, a `bytearray`, a mapping proxy or a subclass of `dict` from before the loop | a plain copy, which is copied back (`containers.h`) |
+| a class or a method that a dict or `getattr` picks | a branch for each |
+| `raise` of the job's exception, inside its `try` | the handler, with the exception's fields in registers |
+| a logger's call | nothing, below its level; otherwise an output, as `print` is |
+| a call with `*items` | one call for each length that could fit, up to 6 more than the callee names; another length stops |
+| a call with `**mapping` | named arguments: a record's columns, the keys that the dict was made with, or else the callee's parameters. Other keys stop |
+| a record that is used as a dict: `dict(t)`, `{**t}`, `t.items()`, `t[name]`, `t.get(name)`, its text | reads of its columns, or a dict of them that specialising keeps in registers (`whole_records.h`) |
+| `eval` of a known text; a lambda that `eval` made | inlined, with its names looked up in the given dicts or record (`texts.h`) |
+| `next` of an `itertools.count` that counts in ones | an int variable |
+| a function, bound method, `partial` or getter, used as a value | one numbered function for each object, so that it equals only itself |
+| a bare `object()`, used as a sentinel | a numbered constant, of at most 256 |
+| an enum's member that is read through another, as in `self.WEB` | a constant |
+| an enum member's other attributes; `Colour(value)`, `Colour[name]` | lookups in constant dicts |
+| `time.gmtime` and `timetuple`, if only their fields or `strftime` are used | a datetime |
+| `with suppress(...)` | a `try` |
+| `print`, a `StringIO`'s `write`, and `writerow` of a csv writer on one | an append to a list, whose writes the driver makes after the pass (`outputs.h`) |
+| a statement that cannot be lowered | `kStop`, with the reason |
+
+An attempt assumes the best, such as that a helper's name is not rebound. If it finds otherwise it notes that
+and starts again, at most 24 times. At most 5,000 statements are lowered for one loop, and one with a chain of
+over about 180 tests runs in the driver. Code that is moved in time, such as a generator that `update` or `groupby` reads ahead, is checked against what the code
+around it reads and changes (`lower/lower_timing.cpp`).
+
+| fact for the analysis | how it is known |
+|---|---|
+| `used_after` | liveness in the loop's function; true if another holder or an unlowered statement could look, or a closure, which the variable's cell shows. A comprehension's state is dead if nothing after it names it |
+| `elements_escape` | reference counts, at loop entry |
+| `shares_with` | the addresses of the mutable objects that each variable reaches |
+| `layout_seen` | whether later uses only measure, search or sort, and a set's members can all be compared. One walk proves this, `leaders` and `values_measured`, through the job's helpers and out to their callers (`uses/proof.h`) |
+| `keys_seen` | whether a `defaultdict` is used for more than getting and setting items (`uses/flow.h`) |
+| `leaders` | later code takes only the greatest values of a dict |
+| `best_only` | the models of `nlargest`, and of an end of a [sorted list](../docs/internals/sorted-lists.md) |

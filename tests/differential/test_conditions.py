@@ -1,5 +1,6 @@
-"""Jobs that only just miss the conditions of a rewrite (docs/internals/rewrites.md), against
-CPython."""
+"""Jobs that only just miss the conditions of a rewrite (conditions.md), against CPython."""
+
+import re
 
 import pytest
 import tables
@@ -197,3 +198,10 @@ def test_a_list_with_one_named_tuple_twice_stays_held():
         """
     check(source, tables.awkward(), cuts=[100], thresholds=[20])
     assert "cannot stay" not in str(split(source, tables.awkward(), threshold=20).collections)
+
+
+def test_the_checklist_names_files_that_exist():
+    text = (tables.ROOT / "tests/differential/conditions.md").read_text()
+    files = [f"/{path}" for top in ("src", "tests") for path in tables.ROOT.glob(f"{top}/**/*.*")]
+    named = set(re.findall(r"`([\w/]+\.(?:h|cpp|py))`", text))
+    assert not [name for name in named if not any(file.endswith(f"/{name}") for file in files)]
