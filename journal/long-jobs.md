@@ -88,3 +88,20 @@ That [shortcut](one-deal-and-few-owners.md) came at the same time. With both, th
 | **a job that has a checkpoint asks for a sample** | 1.05, 1.08 | 1.18, 1.27 | 1.21, 1.28 | 1.35, 1.32 |
 
 I do not know why the last helps, and some of it may be a longer usual time. My guess was that the sample meets a cut before any rows move, but restarts gain too. The second row may be worth having by itself.
+
+## Slow owners and long rounds in full, as of 0.6
+
+### Long rounds
+
+A round of a minute would never end if every fault restarted it.
+
+- A holder answers a long share in **instalments** of at least 3 s, and the head plans the rest afresh.
+- Its runs get a second copy if they took 16 times as long to make as that costs. Until the round ends, a run that is down to one copy is copied again.
+- A result whose runs are lost all the same is taken out of the ledger, and its keys are run again.
+- If all its runs have copies, a shuffle that meets a loss is made again from them.
+- Keys of a saved table that a round still lacks at its end are shared among up to eight nodes.
+
+### Slow owners
+
+A head reports each holder that took over twice as long as the usual one, allowing for its records and its queue. If the usual share of a scratch table takes 0.4 s or more, it also recalls
+the pieces that the last holders have not started. A job leaves a node that has caused most of its waits, once those are a good part of its recent time. Any busy node stalls now and then, so a job that is not yet long waits for several seconds of them. It leaves at most a third of the nodes.

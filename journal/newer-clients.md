@@ -41,3 +41,30 @@ that meet to it. A test counted 200 equal pairs for 196. A tuple finds a shared 
 
 Of the 206 wide jobs and 600 unseen ones, each of 3.12, 3.13 and 3.14 refuses one, as before: it uses `statistics.linear_regression`. The unseen ones were packed
 both as functions and as a `Source`. I saw which library names these jobs use before I wrote the list, so new jobs may be refused more often.
+
+## The rules in full, as of 0.6
+
+A cluster without an environment of your release runs Python 3.11. From 3.12 to 3.14, a job then gets your own Python's answer or is `Refused` by name. That holds for
+a `Source` too. `sum`, `Counter.total()`, sorting, a dataclass's `==`, and the text of an `OrderedDict` or an `Optional`, `textwrap`, `tee`, the error of `_replace` and the time of a UUID are as yours. A later release is refused until it has been compared.
+
+| refused | for example |
+|---|---|
+| a library name or special attribute that has not been shown to agree (`packing/agreed.py` lists those that have) | `statistics.correlation`, `cmath`, `__code__`; a standard module passed around as a value |
+| a use that is known to differ (`packing/changes.py`) | `%:z`; the weekday from `calendar.monthrange`, unless it is only used as a number; case, class, pattern or `repr` on a character newer than Unicode 14 |
+| data that brings out a difference, when the job meets it | `%Y` before the year 1000; a float as a bound of `randint`; a fraction of a minute or the hour 24 in `fromisoformat`; base64 that goes on after its padding; `hypot` or `dist` under 1e-305; `parse_qs` of bytes beyond ASCII; `idna` of a capital that Unicode 3.2 does not fold; a `%:z` or `\B` from a table |
+| computed code, and a computed name or format that may reach a difference | `eval(t.rule)`, `getattr(statistics, t.name)`. `eval` of a parameter and `getattr(t, column)` are fine |
+| catching an error that only 3.11 may raise | `statistics.quantiles` under `except ValueError`, from 3.13; a less common call or keyword under a handler of `TypeError`, `ValueError` or `AttributeError`, such as `struct.pack` (`packing/catching.py` lists those that are fine) |
+| reading the text of a caught error that may be worded otherwise | `str(error)` after `date(y, m, d)`. Your own error classes are fine, and so are `int`, `float` and `Decimal` |
+
+An error that ends the job arrives in your Python's words if the job raised it itself, or if its wording is known. Otherwise it is
+`Refused`, with the cluster's error in the message and as its `__cause__`.
+
+Patch releases, those of 3.11 too, are compared by their answers (`packing/releases.py`). If yours has other security fixes than the cluster's, it refuses
+`parseaddr`, `HTMLParser`, `urljoin`, `dir` of an enum's member, a possessive count on a group in a pattern and the like, and `is_private` or `is_global` of an address in a range that was moved, such as 192.0.0.0/24.
+It also refuses a field with a line break that is not in a `csv.writer`'s `lineterminator`, unless both would quote it. A `Flag`, the hash of an IP network, and
+an IPv4 address that is written as IPv6 act as yours do, but an `ip_interface` of such an address is refused.
+These lists come from comparing releases, and cannot be shown to be whole. Only a client on Python 3.11.2 has the cluster's very library.
+Before 3.14, an inner function's annotation that names something undefined is refused, in place of its `NameError`.
+`./dev clients` compares each version with the cluster's.
+
+`chunkwise run` has no Python of its own, so its answer is that of the cluster's 3.11. The same goes for an HTTP request without `python_minor`.

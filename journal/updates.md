@@ -30,3 +30,15 @@ The first measurements (`bench/backfill.py`, 4 million records) changed two thin
 
 A save in this mode needs no conflict check, because it cannot undo a delete or a write to another column. It can overwrite a
 newer value in its own columns, as any write can.
+
+## A back-fill on an earlier build
+
+`bench/backfill.py` sets one column of 4 million 630-byte records, on three nodes that share four cores of a busy machine:
+
+| | |
+|---|---|
+| the save | 1.6 to 3.3 s, and 5 to 6 CPU s |
+| rewriting, on all three copies | 20 CPU s at once, and 20 more after `snapshot_retention`. Between the two the table takes twice the space |
+| a sum over the table | up to twice the CPU time between the two, after slower first runs, and then as before. While a tag keeps the old versions, two to four times |
+
+A purge of that table took 6 s.

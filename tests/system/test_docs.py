@@ -14,7 +14,8 @@ import pytest
 from local_cluster import LocalCluster, find_program, free_ports
 
 ROOT = Path(__file__).resolve().parents[2]
-PAGES = {page.stem: page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]}
+TOP_PAGES = [ROOT / "README.md", ROOT / "CONTRIBUTING.md"]
+PAGES = {page.stem: page for page in [*TOP_PAGES, *sorted(ROOT.glob("docs/**/*.md"))]}
 USERS_PAGES = ["backup", "cli", "http-api", "loading", "security"]
 ENVIRONMENT = {
     **os.environ,
@@ -112,6 +113,36 @@ assert txns.run(abroad, accounts=accounts) == {"DE": 250}
     shell("chunkwise up --dir D --nodes 1", folder)
     shown = examples("tables", "python") + examples("analysts", "py")
     python("".join([opening, *shown, checks]), folder)
+
+
+def test_the_examples_of_keys_shared_code_tags_and_long_jobs(folder):
+    create, second_order = examples("keys", "py")
+    rules, report = examples("sharing-code", "py")
+    (folder / "risk").mkdir()
+    (folder / "risk" / "rules.py").write_text(rules)
+    opening = """
+from datetime import timedelta
+import chunkwise
+db = chunkwise.connect("D")
+def monthly_report(txns, month):
+    return len(txns)
+def spend_by_category(txns, channel):
+    return len(txns)
+"""
+    fill = """
+txns.write(dict(zip(txns.columns, (n % 20, n, n, -n, n))) for n in range(1000))
+"""
+    checks = """
+assert db.table("by_merchant").head(1)[0].txn_id == 999
+assert [rule.hits for rule in rules] == [99, 9] and len(ids) == 108
+assert "parallel, native" in txns.explain(flagged, rules=rules)
+assert report == 1000
+"""
+    tag, erase = examples("tables", "py")
+    shown = [create, fill, second_order, report, *examples("long-jobs", "py"), checks, tag]
+    ending = ['db.untag("january")\n', erase, "assert len(txns) == 950\n"]
+    shell("chunkwise up --dir D --nodes 1", folder)
+    python("".join([opening, *shown, *ending]), folder)
 
 
 def test_the_backup_example(folder):
