@@ -62,3 +62,51 @@ A local server recomputed signatures by Amazon's rules. Version 7.88.1 sends no 
 The tests' stand-in keeps that check, since a real server may be lenient.
 
 **Tests.** `tests/system/test_backups.py`.
+
+## The rules as of 0.6
+
+A backup holds exactly one snapshot of all tables, or of those named with `--table`: every write acknowledged before the command began.
+The cluster keeps that snapshot while the command runs, and so keeps the old versions of records that are overwritten meanwhile.
+A place has a finished backup once it has `backup.json`; every file is synced.
+
+Each backup reads all records, and compares them with the keys and 64-bit digests that earlier ones stored. It adds a **layer** with the new and changed records and the deleted keys.
+A layer that is over half outdated is saved anew, and so are a range's small layers once it has 12 to 23. `--full` builds on no earlier backup.
+Deleted records stay in shared files until then, or until a purge: the next backup saves a purged table whole, even if it has been made anew.
+A backup to a folder reads every old file that it builds on, and checks its checksum. In S3 it does so once a week, or if a file's ETag has changed. In between it downloads only the digests of the tables that have changed, and reads nothing of the others.
+
+With `--tag NAME` it holds that tag's snapshot of the tables that the tag still keeps, with today's columns and users, and without the offsets of streams.
+Such a backup is restored only by its number, unless the place has no other, and `--keep` neither counts nor removes it.
+
+| case | what happens |
+|---|---|
+| a node is lost | another holder saves its ranges |
+| the command is killed, or fails | run it again. It takes a new snapshot, and builds on what the first had saved; with `--full`, only on layers whose records are all unchanged. In S3, from another machine, after a reboot or on a mount without locks, it first waits 8 s for a sign of life |
+| another backup or a removal is at work there | it is refused. One that was silent for those 8 s fails when it wakes, and harms nothing |
+| a table is dropped before it is saved, or the snapshot expires | it goes on at a newer snapshot, and reads only the tables that are unsaved or have changed. If that gets it no further ten times in a row, it fails with `Unavailable` |
+| an earlier backup's file is missing, has another size or is archived (in the class `GLACIER` or `DEEP_ARCHIVE`, or an archive tier of Intelligent-Tiering), or is damaged | a warning says so, and those records are saved anew |
+| a range is lost | it fails, with the table and keys |
+
+It takes the newest backup, or the one named with `--backup NUMBER`. The new cluster may have any number of nodes, and no older release than the command's. The restore cuts the tables as they were
+cut (at up to 50,000 keys) and bulk-loads each. Then they all appear at once, with their records and the users.
+
+| case | what happens |
+|---|---|
+| a table of that name exists, or is made meanwhile | nothing is restored |
+| a page is missing or fails its checksum | the error names the file, and nothing is restored |
+| the command is killed, or fails with `Unavailable` | no table is restored; run it again. Within `load_timeout`, the same user's same command, of the same release, goes on where it stopped. What it had loaded takes room until then |
+| the same restore runs twice at once | at most one succeeds |
+| a table had a retention rule | it is left off, since it would delete an old backup's records at once. The command says so |
+| a table had a stream | the command prints the options to add it again with. Their offsets are exactly the snapshot's. Backups of 0.5 and earlier lack its `--ignore` and `--rejects`, and it says so |
+| users | they return with their rights, the groups that administrators gave them, and no tokens, unless `--table` is given. `token add` makes new ones. One who exists is left alone, but gets those rights if they have no token |
+| a user made a table | it counts for the user of that name, if there is one. Backups of 0.4 and earlier do not say who made a table, so there it counts for the user who has `admin` on it, if any. If several have, the restore stops. `--owner TABLE=USER` chooses for any table, and `--owner TABLE=` chooses nobody |
+
+Snapshot numbers start afresh, with no tags, and a client of the old cluster must connect anew.
+
+A node works on two ranges or pages at a time, on threads that give way to jobs, and at no more than `backup_bytes_per_second`. While it runs jobs, it takes at most about a tenth of each core.
+
+| variable | meaning |
+|---|---|
+| `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY`, `AWS_SESSION_TOKEN` | the keys. Profiles and machine roles are not looked up. If the keys expire on the way, run the command again with new ones |
+| `AWS_REGION`, or `AWS_DEFAULT_REGION` | the bucket's region; `us-east-1` unless given |
+| `AWS_ENDPOINT_URL_S3`, or `AWS_ENDPOINT_URL` | a server other than Amazon's, or a region outside `amazonaws.com`, as in China. The bucket then goes in the URL's path |
+| `AWS_CA_BUNDLE` | a PEM file with that server's authority |

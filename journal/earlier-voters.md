@@ -49,3 +49,14 @@ My first repair made a leader that leaves one or two voters wait for its own syn
 on the way down from three. Making every leader wait would let one slow disk hold up all commits, and keep a leader with a full
 disk from replacing itself. So the member asks everybody twice. A leader that is alive in the first round tells of its
 unsynced entries. One that crashed before it has made all its commits, and the second round finds them on its followers.
+
+## The rules as of 0.6
+
+`--found` first leaves the file `founded-ID`, with the cluster's id, in the credentials folder, as does every node that joins and may write there. Where that file
+is, `--found` is ignored, so a node with an emptied folder looks for its cluster. It is also ignored if a seed knows of the cluster.
+A new cluster with seeds takes no table or user until one of the founder's seeds on another machine has joined. If it has no such seed, a node that another command started will do, which must be a seed if any is. Until then changes wait, and get `Unavailable`.
+If the founder is killed before it has created the cluster, run the same command again. A start without `--found` in between spends it.
+A node with seeds leaves a second file there, so that it does not take itself for a cluster of one on an old disk.
+For a new cluster, as to restore a backup on the same machines, run `init` on an empty folder, and install those credentials over the old ones.
+
+If the file cannot be written, the node listens for a living cluster for two seconds, creates one if it hears of none, and stops. Start it again without `--found`.

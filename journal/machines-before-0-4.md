@@ -186,7 +186,7 @@ All nodes join in 8.9 s, and stage a load of 2,000 pages in 2.8.
 | a relay is paused | 0.2 | 0.5 |
 | a relay has an eighth of its speed | 0.8 | 0.5 |
 
-With 2,000 nodes, writes wait up to 1.6 s in the first 4 s and 0.35 s after that, but **13 s when the leader is killed**, as every node then has the new one confirm its history. So keep to about 1,000 nodes, and set `--nodes` on [large machines](../docs/operations/operations.md#large-machines) if you would have more.
+With 2,000 nodes, writes wait up to 1.6 s in the first 4 s and 0.35 s after that, but **13 s when the leader is killed**, as every node then has the new one confirm its history. So keep to about 1,000 nodes, and set `--nodes` on [large machines](../docs/operations/sizing.md#large-machines) if you would have more.
 The leader's work at rest grows with the cells, and takes half of its core at 2,000. 8,000 nodes join, in 10 s, if messages cost a tenth as much (`--slowness 0.1`). Nothing else has been run on so many.
 
 | role, in those first 4 s | messages sent a second | peers | share of its core |

@@ -98,3 +98,26 @@ One user with several tables, or with scratch tables, now has a worker for each.
 **Left.** A worker sets up its Python engine in every turn, though native pieces seldom need it. A worker's successor could be made while it still serves.
 
 The tests are `tests/system/test_shared_processes.py` and `tests/worker/worker_images_test.cpp`.
+
+## The rules as of 0.6
+
+A process therefore serves one user at a time. Where users take turns on a node, it takes a **checkpoint** before it is sent anything of a user's, and is
+**reset** to it between users (`worker/checkpoint.h`). These are all that users share:
+
+| what | why that is safe |
+|---|---|
+| a driver or worker, after a reset | it is as it was at the checkpoint: see below |
+| segments that a worker opened before its checkpoint | they are read-only and of one stored table. A worker runs only pieces of that table, so it serves nobody who lacks the right or has lost it. An idle one ends within half a second of its node's learning that its last user has lost it, as a mapped delta goes on getting new records. Newer segments, scratch rows, large arguments and kept addends go at the reset |
+| machine code, and its measured speed | the node compiles it, and keeps it under the whole program. Each turn loads its own copy |
+| the compiled form of the module that clients send with every job | it is kept under its whole text, and made by a driver that has been sent only that text |
+
+A process that has imported packages is never shared. Plans and parsed sources come from a process that has run job code, so they are never shared. They stay in a user's driver until its reset.
+
+| a job might | but |
+|---|---|
+| leave data, or change code or data | the kernel lists every page that was written, and the reset copies it back from a sealed file or clears it |
+| replace or unprotect a mapping | all that existed at the checkpoint are sealed (`mseal`), the reset's own code and tables too. All others are unmapped |
+| pretend to have been reset | the node's signal carries a nonce, which it must hear back. Only the handler can read it: a job cannot set a handler or wait for a signal |
+| interrupt the reset | it runs with all signals blocked, on its own stack, calls no library, and has no restartable sequence. There is no other thread |
+| block the signal, or leave a message half read | the process is then ended, after half a second at most |
+| keep a descriptor, a register, a signal mask or a thread pointer | they are closed or set again. The first five descriptors cannot be closed, and the node empties standard error |

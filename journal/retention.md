@@ -65,3 +65,31 @@ one true time would hide a second writer's counts, and a stale table would never
 stores the year from which its owner vouches for older times. An old stored rule pauses rather than guess. Earlier origins
 (1900, 1601) give times in the future, and lose nothing. Zero and less stay "long ago", as released: they are that in every unit.
 That was wrong, as they [mostly mean no time at all](bugs/loss-1012-retention-deleted-marks-for-no-time.md).
+
+## The rules as of 0.6
+
+- **An expiry is a delete at one snapshot.** It takes every record whose time is too old, of those written before
+  the column was checked for it. Earlier snapshots still have them, so a running job sees no change. The table's description
+  shows the `last_expiry`.
+- **The first comes within about a second** of setting the rule, and cannot be undone.
+- **An `int` column must fit its unit.** A positive value that lies before 1980, such as `20260131`, or seconds taken
+  for `ms`, would be deleted whatever its age, so the rule is refused with that value. So is a rule under which none of
+  the first 4,096 times is likely.
+- **A mark for "no time" is not old.** The rule is refused if an `int` is zero or negative, or a `timestamp` lies before 1980, as `1970-01-01` and `0001-01-01` do.
+  Give such records None. If they are times, `--oldest-year` with their year lets them expire: 1970 for 0, and 1969 for -1.
+- **An `int` over nine years old needs your word**, since a count from 1980 or 2001 looks like an old one from 1970. If the rule would
+  delete such a value, it is refused. `--oldest-year 2005` (`oldest_year=2005`) says that the times go back to that year.
+  A rule that keeps records for nine years or more is refused without it.
+- **If such a value is written later, the rule pauses** until it is corrected or deleted, or the rule is set with its year. `chunkwise describe` and the
+  log of the commit log's leader name it. The check comes before each expiry, and what is written after it waits for the next.
+- **Later ones come 64 times in `keep_seconds`**, but at least 30 s (a quarter of `snapshot_retention`)
+  and at most an hour apart. A record that is written already too old lives until the next one.
+- **A wrong clock makes expiry late, never early.** The time of day is one that most of the commit log's members have reached, on at least two machines. In a cluster of two, both nodes must have reached it.
+  One slow clock delays nothing, unless its machine has most of the members, the nodes are on just two machines, or containers hide their machines.
+- **Nodes on one machine,** in containers too, have only one clock, and a container that hides its machine's boot id, as LXC does, counts as no other machine. Then a rule starts from the time at which it
+  is set. That is refused if the clock is over an hour ahead of the client's, or has jumped that far since the nodes started; a smaller lead is taken off. A clock that was wrong at their start, and that the client shares, cannot be told from a right one. 
+  Among such containers it starts from the earliest time of any host. No rule is set while a host is silent; drain one that is gone for good.
+- **While no second machine answers,** a rule goes on by the time for which the nodes have run, since one clock cannot tell a jump from a time switched off. Each stop of the whole cluster makes records
+  expire later by its length and up to a minute more. The node's log says when that has added up. If the clock is right, set the rule again.
+- **Space** returns once no snapshot from before the expiry is left, when the range is next compacted.
+  A range with over an eighth of its records expired is compacted for that alone.

@@ -68,3 +68,12 @@ Gets miss the target in one phase, by 10 ms. Their clients still talk to nodes i
 246 jobs of the wide benchmark, a fifth of them on samples, gave the same answers through a crew of two nodes in seven, with 7,453 loans, as through the other five. What a borrowed record costs has not been measured by itself.
 
 The idle node's 1,700 `stat` calls a second had already gone with the use of inotify: I counted 34.
+
+## The rules as of 0.6
+
+| if | then |
+|---|---|
+| each range has a holder in the crew, as when you go zone by zone | the job reads those holders, and has that part of the cluster's cores |
+| some ranges have none | nodes of the crew borrow their records from the holders, for each round. That takes several times as long for those ranges |
+| the node is in maintenance, or another crew holds much more of the table | the node sends the client's first three attempts on to other nodes, and serves a later one |
+| a job's node stops | the client, or the job's backup node, starts it again at the same snapshot. On another build it starts from its beginning, not from a checkpoint |

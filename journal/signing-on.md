@@ -39,3 +39,8 @@ The usual rotation has three steps: accept the new one, use it, drop the old. He
 A node renews its connections at each step, and closes at once one whose peer proved only a secret that has ended. It refuses a file that skips a step, which would cut it off.
 
 **Not tried:** a real issuer. The tests' tokens are signed by PyJWT, and their issuer is a script.
+
+## The rules as of 0.6
+
+- A token needs `iss`, `aud`, `iat` and `exp`, and an RSA or elliptic-curve signature (`RS`, `PS` or `ES`) by a key that the issuer publishes. A node fetches those over HTTPS, or from a loopback address, every five minutes while it needs them and when no key fits.
+- A token's first use is checked, written to the commit log and audited as `sign on`. It then works on every node until it expires, even if the issuer is down. A node that cannot reach the issuer checks new tokens with the keys that it has, for a day or until it restarts.

@@ -34,3 +34,17 @@ At that cost 250,000 a second need about eight cores. That was not run.
 With four nodes in network namespaces, the leader or another was cut off both ways, each way, and from the leader alone. Records flowed again within 3 to 5 s, and each of 10,292 came once. That run is not among the tests.
 
 **Tests.** `tests/system/test_streams.py`, and two in `tests/cluster/state_test.cpp`.
+
+## The rules as of 0.6
+
+| option of `add` | meaning |
+|---|---|
+| `--from` | `earliest` (unless given), `latest`, or `PARTITION:OFFSET,...`. `earliest` is refused if it is past where the table's last stream from that topic ended, or stood in the backup that the table was restored from. Partitions that such a list leaves out, or that the topic gains later, are read from their start. Into a table with records, a list must name those whose start has expired |
+| `--properties FILE` | TLS and SASL |
+| `--rejects TABLE` | where bad records go. It is made if need be. An existing one is refused if a user was granted it who may not read the stream's table, or made or administers it who does not administer that. One that has rejects of this table and topic at offsets still to be read is refused, as new ones would replace them, unless the topic has those very records there, or gaps. The command lasts as long as it takes to fetch them |
+| `--ignore A,B` | members of the records to leave out, of rejects too |
+
+A `purge` does not reach the topic, or a table of rejects, which it names. A reject that you delete is not written again, unless you add the stream again from before it.
+
+The properties never appear in a node's log, the audit record or `status`. They are stored unencrypted in the commit log's file while a stream uses them.
+Within seconds of a `remove`, a `change` or the table's drop, the nodes write that file anew, and remove any `commit-log-damaged`. One that is down does so when it returns.

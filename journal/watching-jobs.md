@@ -37,3 +37,21 @@ in seconds.
 A test in a real notebook kernel found that Debian's IPython registers its cells differently from the stand-in in
 the unit tests, so a class without methods could not be sent. The plain prompt keeps no source before Python 3.13;
 statements are recovered from readline's history and compared with the function's bytecode.
+
+## The rules as of 0.6
+
+Open any node's address in a browser (`chunkwise status` lists them), and paste a token. With TLS, first trust
+`ca.pem`. Users see their own jobs and tables, and administrators everybody's.
+
+| view | shows |
+|---|---|
+| cluster | a square for each node, by cell; the nodes that need attention, or all of one cell; the write rate and backlog; each user's share of the last five minutes' work; running and recent jobs, of all users or of one; tables |
+| job | its exception; its source, marked with how each loop ran, the costly lines and the line that raised; the time of each loop, and the driver's outside them; its passes, or each round's cost if it is running or was stopped; its progress and a button to cancel it; a timeline of its pieces; for each round, the cover among the spans, ranges and segments that overlap there |
+
+The page refreshes every three seconds while it is visible. Its node asks one node in each cell, and that one
+asks its cell. Above 40 nodes the timeline has a row for each cell, and it draws about 6,000 pieces at most.
+Each node remembers its last 1,000 jobs and its part in the last 2,048 rounds, in memory.
+
+If its node does not answer, the page turns grey, says how old its figures are, and links to other nodes, where you sign in again.
+The write rate counts records that were acknowledged, staged by loads or taken from streams, and not jobs' saved results.
+Processor time counts for its user as it is spent. A piece that still runs, or was stopped, counts by the time that it has had a worker.
