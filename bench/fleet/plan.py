@@ -25,7 +25,7 @@ class Phase:
     hot_writes: float = 0.0  # Records a second in all, to one account.
     traced: int = 0  # Each process asks about so many of the last jobs. Let an idle phase follow.
     slow_every: int = 0  # Every Nth machine gives half of a core to a busy loop.
-    fault: str = ""  # "kill" or "pause", and then a role of tend.py.
+    fault: str = ""  # "kill", "pause" or "slow", and then a role of tend.py.
     calm: float = 8.0  # Seconds before the fault,
     down: float = 8.0  # and until the node is started or woken again.
     begin: float = 0.0  # In Unix time.

@@ -21,6 +21,7 @@ from .plan import Phase, Plan, sleep_until
 LASTING_ROLES = ("leader", "relay")
 ROLE_PATIENCE = 10.0  # How long a chosen node waits to be caught in a passing role.
 WORKER_NICENESS = 6  # A busy loop at the workers' priority takes half of their time.
+SLOW_RUN, SLOW_STOP = 0.005, 0.035  # A slow node runs for an eighth of the time.
 
 
 def roles_of(counters: Entry) -> set[str]:
@@ -53,6 +54,19 @@ def _ticks_of_family(process: Path) -> int:
         for children in process.glob("task/*/children"):
             ticks += sum(_ticks_of_family(process.parent / n) for n in children.read_text().split())
     return ticks
+
+
+def _pause(pid: int, seconds: float) -> None:
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(seconds)
+    os.kill(pid, signal.SIGCONT)
+
+
+def _slow(pid: int, seconds: float) -> None:
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        _pause(pid, SLOW_STOP)
+        time.sleep(SLOW_RUN)
 
 
 @dataclass(frozen=True)
@@ -135,13 +149,13 @@ class Tender:
             return
         roles = self._wait_for(role) if role in ("intake", "head", "driver") else self._roles()
         pid = int(self.pid_file.read_text())
-        os.kill(pid, {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}[action])
         log.add("fault", fault=phase.fault, time=time.time(), part=self.part, roles=sorted(roles))
-        time.sleep(phase.down)
-        if action == "kill":
-            subprocess.run(self.restart, shell=True, check=True)
-        else:
-            os.kill(pid, signal.SIGCONT)
+        {"kill": self._kill, "pause": _pause, "slow": _slow}[action](pid, phase.down)
+
+    def _kill(self, pid: int, seconds: float) -> None:
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(seconds)
+        subprocess.run(self.restart, shell=True, check=True)
 
     def _is_chosen(self, role: str, number: int) -> bool:
         if role == "domain":
