@@ -276,6 +276,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [Where the time goes](where-the-time-goes.md)
 - [Signing on, and the ends of tokens](signing-on.md)
 - [A team's code on many machines](a-team-on-many-machines.md)
+- [The last runs of 0.6 on separate machines](last-runs-on-machines.md)
 - [Midway, on a team's batch](midway-on-a-teams-batch.md)
 - [The last check of release 0.4](last-check-of-0-4.md)
 - [Generating jobs where mechanisms meet](mixed-jobs.md)

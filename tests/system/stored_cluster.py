@@ -2,13 +2,14 @@
 
     PYTHONPATH=python python3 tests/system/stored_cluster.py tests/system/stored/NAME
 
-Add a folder whenever a released format changes, and keep the older ones. Its secret and tokens
-guard nothing.
+Add a folder whenever a released format changes, and keep the older ones. Its secret, key and
+tokens guard nothing.
 """
 
 import contextlib
 import fcntl
 import json
+import secrets
 import shutil
 import sys
 import tempfile
@@ -99,11 +100,13 @@ def fill(cluster, target):
     table.load(LOADED)
     table.write(FLUSHED)
     table.delete(DELETED)
-    (target / "reader.token").write_text(db.users.add("reader") + "\n")
+    (target / "reader.token").write_text(db.users.add("reader", days=0) + "\n")
     db.users.grant("reader", "read", "payments")
     table.run(len)
     wait_until(lambda: not any(cluster.folder.glob("node*/intake/*")), what="the flush")
     cluster.command("backup", target / "backup")
+    (target / "backup.key").write_text(secrets.token_hex(32) + "\n")
+    cluster.command("backup", target / "encrypted-backup", "--key-file", target / "backup.key")
 
     # What follows is only in the commit log and in intake chunks.
     cluster.command("down")
@@ -118,9 +121,8 @@ def main(target):
     target.mkdir(parents=True)
     with at_the_addresses(tempfile.mkdtemp()) as cluster:
         fill(cluster, target)
-        shutil.copytree(
-            cluster.folder, target / "cluster", ignore=shutil.ignore_patterns("*.log", "*.key")
-        )
+        left_out = shutil.ignore_patterns("*.log", "*.key", "reserve")
+        shutil.copytree(cluster.folder, target / "cluster", ignore=left_out)
     write_cluster_file(target / "cluster", founded=True)
 
 

@@ -19,6 +19,7 @@ from test_http import Api
 import chunkwise
 
 FOLDERS = sorted((Path(__file__).parent / "stored").iterdir())
+ENCRYPTED = [folder for folder in FOLDERS if (folder / "encrypted-backup").exists()]
 PLACEMENTS = sorted((Path(__file__).parent / "stored_placements").iterdir())
 stored_folders = pytest.mark.parametrize("stored", FOLDERS, ids=lambda folder: folder.name)
 
@@ -89,6 +90,13 @@ def test_a_load_that_0_4_committed_is_not_applied_again(tmp_path):
 def test_a_stored_backup_is_restored(stored, start_cluster):
     cluster = start_cluster(1)
     cluster.command("restore", stored / "backup")
+    assert repr(scanned(cluster.connect().table("payments"))) == repr(expected_records([]))
+
+
+@pytest.mark.parametrize("stored", ENCRYPTED, ids=lambda folder: folder.name)
+def test_a_stored_encrypted_backup_is_restored(stored, start_cluster):
+    cluster = start_cluster(1)
+    cluster.command("restore", stored / "encrypted-backup", "--key-file", stored / "backup.key")
     assert repr(scanned(cluster.connect().table("payments"))) == repr(expected_records([]))
 
 
