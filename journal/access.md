@@ -98,3 +98,6 @@ sources, jobs, refusals and each kind of change, then between others' tables and
 outlast a reset, and searches processes' memory for another user's secrets.
 `./dev fuzz [SECONDS]` runs libFuzzer under ASan and UBSan, with checksums switched off, on frames and messages,
 segments, values, workers' results and clients' records. It draws new seeds, where CI has a fixed seed and number of inputs.
+
+A page with many parts, or one that the log has refused, asks the leader for room (`cluster/state/load_room.h`). It waits if a trim would make some, or the end of other loads of its user or its table, or of any loads if it is an administrator's.
+Of those that have been idle for a sixtieth of `load_timeout`, the leader abandons as many as it takes, so a killed load makes way for its rerun. Only an administrator's page ends another user's load. A waiting page gets `Unavailable`, and is sent again, if other requests need its memory. Otherwise the page gets `LimitExceeded`.

@@ -91,3 +91,54 @@ four threads showed 2,746 merges and no split. A merged range is new, and until 
 average one. When reports took longer than `merge_after`, the hot range could be merged again in every round, and its size was
 never known. A range is no longer merged until it has been reported. Six copies on ten threads then each split within their
 first two jobs. That the failed run had this cause is likely, not shown: its counters were gone.
+
+## The rules as of 0.6
+
+| when | it |
+|---|---|
+| a holder has been silent for `replace_after` and is not in maintenance, is draining, or has a full, hung or failing disk | copies the range to another node; ranges with the fewest copies go first |
+| a running holder lacks its copy, and has mended none in 4 × `replace_after`; or it has been left behind, and lags for as long | does the same |
+| most of a zone is silent: a failure domain with at least eight nodes and a tenth of all | waits for `replace_zone_after` (an hour) instead, unless a range has two holders there, or its table has outgrown the nodes that it is on. Other holders are replaced as usual |
+| a holder is as bad for 4 × `replace_after`, and there is no spare node | goes on with two holders; the third returns when a node does |
+| a range has two copies on one machine or in one failure domain, and a node of another is up | moves one of them there |
+| a range is above the size limit | splits it into parts of up to about 70% of it, inside one account if need be |
+| two neighbours together are under 40% of the limit, unchanged for `merge_after` and not filling | brings them to the same nodes and merges them |
+| a range spans pools | moves it back to one of a pool's fixed sets |
+| several ranges of one value of the leading key, such as a hot account, share nodes | scatters them over nodes and pools, unless such ranges are over a quarter of the table |
+| pools or nodes differ in load by more than about 5% | moves ranges from above the mean to below it |
+
+A repair needs one whole copy in reach. With none it waits, and the range's jobs and writes fail
+with an error that names it. A node that is back within `replace_after` causes no copying. A range that waits for a missing copy does not split meanwhile.
+
+- **The size limit** is `range_bytes`, before encoding. In a cluster of more than three nodes, a
+  table splits earlier, down to `spread_bytes`, until it has about three ranges for each node. A table that
+  has never been written to is left as it was cut, and nothing merges in one that is being restored.
+  Ranges grow past the limit once the cluster has as many as it can.
+- **A range's size** includes the old versions and deletions that readable snapshots need. So deleting
+  can split ranges at first, and merges follow after `snapshot_retention`.
+- **Load** is a range's size, plus the bytes that its current writes will soon add. Each
+  table is evened out by itself, then the totals are.
+- **Reading** counts where it is uneven. Nodes report the time that jobs spend on each range, and a peak fades slowly. A range that is read over twice as much as the median, for each byte,
+  weighs more once its table's excess is a quarter of a core, and of an average holder's work. It splits, to about a ninth of the size limit at least, and its parts spread, by their reading alone. Even scans move nothing.
+- **Sets.** A pool has about as many fixed sets of three holders as it has nodes, each across failure
+  domains, so few combinations of dead nodes take a range's majority. The sets of a node have
+  different partners, far apart, so that a slow node can pass work to the whole pool. In a large pool, the likely relays and members of the log are in different sets. Balancing moves ranges only
+  to those. A repair prefers a set that is already in use. Above two sets a node, the rarest is emptied.
+- **New tables.** The node that is asked chooses their holders, and the log's command carries them. Commands of 0.3 and earlier carry none, and are replayed by the rule
+  of their time, which must never change. That rule also steps in if a chosen node has begun to leave meanwhile.
+- **Runs.** Only a range at the end of a run moves, and by preference to its neighbour's pool and set.
+  So a pool holds a few long runs of a table, and a node can merge partial results before sending them.
+- **Growing keys.** When the last range takes over 90% of a table's new bytes, its split also cuts off
+  a small fresh tail, which moves to other nodes.
+
+A node that joins gets its share by ordinary balancing. `chunkwise drain ADDRESS` moves a node's
+ranges, intake chunks and vote elsewhere, and then removes it from the cluster. With its last range it stops taking jobs. It stays until its jobs
+have ended and their results have been picked up, or have waited for `forget_after`. Draining never lowers
+the number of copies: with only three nodes, it waits for a fourth. A node that holds nothing and has
+been silent for `forget_after` is removed too, and joins again if it returns. But the third machine's nodes stay until it is replaced or they are drained.
+
+A new leader starts its clocks afresh. Every node hears of every change, so the cluster commits at most
+20,000 ÷ nodes commands a second, each with up to 1,024 splits, merges and moves. A node makes `copies_per_node` copies at once. Twice as many as it made since the last look may wait for their turn, so the looks do not set the pace. Plans are made on another thread than the log's, from a copy of the layout.
+A large cluster is looked over less often: about every 1.4 s at 1,000 nodes and 10,000 ranges, and every 9 s at 2,000 and 400,000.
+While jobs run, or lately have, only a few ranges move for balance at once; more in a large cluster. That does not limit repairs, splits, or moves to a node that is far below the mean load.
+Copies are paced by each node's `compaction_bytes_per_second`, to 13 MB/s by default. Raise it on large machines to repair sooner.

@@ -101,3 +101,29 @@ A node that lags now also fetches schemas before it opens a table, and drafts ar
 
 My first guess was that backlogs sent the whole retry to node 0. Ignoring backlogs for lost shares changed nothing (5 of 12), and was dropped. The counters showed the cause: node 0's share was recalled and asked of the others as stuck,
 which is right, and then the round ended before the second result came. The test now runs without `stuck_shares`, with its limits and steps unchanged, and passed 12 of 12. A second test has the same faults with that on, and checks the answer.
+
+## The rules as of 0.6
+
+- **Load.** Every order and answer inside a cell carries what its sender knows of each node's backlog and speed. So on a busy
+  cell a head knows them within a few jobs, and no message is sent for it. A backlog is by the clock, at the pace that the node's pieces have lately kept. Heads judge speed by comparing the holders of each round. It covers the processor, other tenants and other duties alike.
+- **An idle cell.** A head groups ranges by their set of holders, and works out how much of each group
+  each holder should take so that all finish together. It then deals in key order, staying with
+  one holder until its quota is used, so each node gets about two long runs, and the same ones whoever asks. A range that is too big is shared
+  by its three holders.
+- **A busy cell.** A short round that would wait anyway, among its job's first two, goes to about half of the nodes, in whole groups, and those with the least
+  backlog and the most speed are preferred. A group whose own holders are all busy goes to one of them. That saves messages, pieces and merging. A second round goes where the first ran.
+- **Cuts.** A cut falls between two values of the leading key, unless one value is more than 1/64 of
+  a range.
+- **Cost.** Each node keeps the time per record that each program has shown there. Work predicted to
+  take under `least_piece_time` stays in one piece, on the nearest holder.
+- **Workers.** An idle node gives each worker several pieces, so that they finish together. It uses fewer
+  workers where merging their groups would cost more than they save, and a busy node makes few pieces for a job's first two rounds.
+  A piece goes to the idle worker that already has most of its segments open.
+- **Hints only.** A head asks holders for sizes and cuts now and then while jobs run. Old
+  figures cost balance, never an answer: a holder serves all of an interval at the snapshot, or
+  refuses it.
+- **Views.** A holder opens neighbouring ranges as one view, and looks at them singly only where it must cut.
+
+A node sends each peer a program and its machine code once, compressed, and later orders name them by the program's SHA-256. So does any node that has had them in an earlier job. A peer that does not know it says so, and gets the whole order.
+
+In a cluster of several cells, a share's keys and seeds, and an answer's results, are compressed if they take 3 KiB to 4 MiB.

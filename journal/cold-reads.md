@@ -42,3 +42,9 @@ Where every holder gets a share anyway, it now takes them in a fixed order, and 
 - With the fixed order, a simulated node that fell behind cost its jobs 1.54 times on one seed, against a limit of 1.5. So the order holds only while backlogs differ by under a share. The table is from before that.
 - Short jobs on a busy cell still go to whichever holders are free, and a cold holder looks slow, so its keys are asked of another.
 - Pages that were read this way are small, where a file that has just been written is mapped in 2 MiB pages. What that costs was not measured.
+
+## The rules as of 0.6
+
+Files are mapped. Beyond 8,192 files, as during a large unsorted load, idle ones give their mappings up, and a range with that many parts
+is read only once some have been merged. A thread that has lately read from the disk asks for just the blocks and footers that it needs, and for 1 MiB ahead in a column
+that it reads in order (`io/paging.h`). The first fault after a warm spell still reads as much as the disk's `read_ahead_kb` says.

@@ -78,3 +78,49 @@ Five bugs were planted, one at a time: voting on an old disk, reporting before t
 no round of heartbeats, ignoring the mark's floor, and a plain majority after a power cut. Each
 stopped the random test within 1,000 seeds. A run with a sixth (the leader keeps a restarted member's
 progress) was cut short by a time limit, and says nothing.
+
+## The rules as of 0.6
+
+The second is what restarts a cluster after a power cut. Before relying on it, a candidate also asks
+the other members and its seeds, and gives way to any better log, mark or landmark that it hears of.
+A leader counts recovering members together only once all have answered since the last of them came back.
+Members tell each other their machines, so the names of one machine count as one host.
+
+`chunkwise status` and the errors of writes and jobs give the reason, member by member.
+
+| what has happened | what to do |
+|---|---|
+| no majority is running or in reach | start the nodes, or restore the network |
+| a member is down, and so many have rebooted that no majority is sound, as after a power cut | start the one that is down. If its disk is gone for good, start empty nodes at its machine's addresses. That is enough if it had one seat of five; otherwise, trust the disks |
+| the only member, or a machine with most of the members, has rebooted, and one of its seeds is down | start that node. If it is gone for good, trust the disks |
+| the same, and its seeds are itself or empty | start the other members, or give it a seed that knows the cluster. If no other node ever joined, trust its disk, and run it without seeds from then on |
+| a power cut, and too few members have their disks | bring a disk back, or trust the disks |
+| every disk is behind a surviving mark, as after restoring all folders from a copy | put the newer disks back, or trust the disks |
+| a member cannot read its file, and the log cannot go on without it | mend the cause, such as the file's owner; no restart is needed. If that is beyond repair, trust the disks, and it goes on from what it can read |
+| a majority cannot write | free or replace their disks; no restart is needed |
+
+`chunkwise trust-disks --accept-loss` lets the members that answer elect by plain majority, whatever
+their standing. They still pick the best log among them. Writes that only other disks held are lost.
+In a cluster of two, the learner takes over if the voter has a shorter log. Its node hears of no epoch, no batch or other change is acknowledged, and no snapshot is read, until its copy has that epoch.
+Nor is a client given such an epoch in `Chunkwise-Seen`.
+It does nothing while the log has a leader, and `status` advises it only when every member has answered. If a majority of the machines is gone for good, start
+empty nodes at their addresses first.
+
+| what | names its history by | checked |
+|---|---|---|
+| a node's folder | its landmark | at each start |
+| its replicas | an epoch and hash in the manifest | at each start, before the node joins |
+| deliveries, layouts and copies of replicas | an epoch and hash of the sender | before use; it takes a call to the log only after a change of leader |
+
+The deep searches are exhaustive within these bounds. `recovery.pml` has a fixed membership:
+
+| members | elections | entries | disk faults | states |
+|---|---|---|---|---|
+| 3 | 2 | 4 | 1 | 6.6 million |
+| 3 | 2 | 3 | 2 | 25.9 million |
+| 3 | 1 | 4 | 3 | 35.6 million |
+| 5 | 2 | 3 | 1 | 7.7 million |
+| 5 | 1 | 3 | 2 | 2.0 million |
+
+`voters.pml` changes the members one at a time among three nodes, with two elections, four entries and one hidden rollback to any
+earlier entry: 9.7 million states from one founder, and 14.6 million from three members.

@@ -131,3 +131,17 @@ It now allows an unknown outcome only for a save that spans a pause. It ends tha
 that no save is refused for nothing apply as before. Its faults, workload and seeds are the same, and all 44 seeds pass. No seed reached an unknown save that had committed.
 
 The other option was to let `settle` wait until the job's deadline. It would spare the client a second run after a long stall, but a cancelled job, or one on a node that is cut off, would then hang for minutes. It was not built.
+
+## The rules as of 0.6
+
+A solid block is a block of an upper file among whose keys no other layer's block begins. A busy account fills such blocks, as do rising keys.
+
+A delta cuts a replica into *leaves* of about 2,000 records. A leaf names some rows of one block, of the bottom or of a file with solid blocks, holds the other records that fall among them, and
+lists where each row goes. A write finds its place once, and appends its fields, a new version of that list, and a root for its epoch. So every user's workers map the same delta, read
+it at any snapshot, and compare no keys. A scan decodes the block straight to its places, and fills in the rest.
+
+It holds the key and the columns that jobs have lately read, or all narrow ones once they have read four and a third of the table's. It is made afresh when a job reads another column, when a file that it names is rewritten, when flushes have added solid blocks, after a load or an expiry, and when it has
+grown large. It is dropped once nobody reads it. While an old one of over 10 s still serves, its successor is made at the priority of compactions. A job that none serves waits for one that is made at once, which takes a few microseconds for each record that is copied.
+
+A delta is never stored. A scan checks each part of it that it uses, and a damaged one is made again. Reads use the layers instead for text of over 64 bytes a record,
+a field of over 64 KiB, over 4 MiB of new text among the records of one leaf, and once a node's deltas take an eighth of its memory or number 4,096.

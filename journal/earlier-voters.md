@@ -60,3 +60,18 @@ A node with seeds leaves a second file there, so that it does not take itself fo
 For a new cluster, as to restore a backup on the same machines, run `init` on an empty folder, and install those credentials over the old ones.
 
 If the file cannot be written, the node listens for a living cluster for two seconds, creates one if it hears of none, and stops. Start it again without `--found`.
+
+An old disk may name members that the log has left. Where they are on three hosts or more, and none has a majority, the second quorum includes one
+that knows. Otherwise it need not, so there a doubtful member counts only once it is **witnessed**: since
+its start, all its seeds and fellow members have told it, twice over, their terms and where their logs end. So must the
+members and learners of any longer log among them. It then counts for no earlier term and no shorter log, as if it had a mark.
+An empty folder vouches for nothing, and nor does the member itself, so one answer must be from another node that knows the log.
+Among three members or more, only nodes outside the host with the most seats are awaited, since the others go back with its disk. If it knows of no such node, it needs no witness.
+But a `chunkwise machine` that has or had seeds, or has seen its cluster grow, always needs one that it did not start itself.
+Among fewer, only a node without seeds needs none, and it admits no other node. Its disk records whether it had seeds, and so does a file beside its credentials, so taking them off does not help an old disk.
+While the log needs witnesses, a new node that could be one is admitted only if it is one of the leader's seeds, or a seed or learner that has joined is up to see it, or none has joined.
+
+Every node, member or not, also keeps a **landmark** on disk: the newest committed epoch that it knows of
+and its hash, renewed once a second. It tells that to those who ask. It does not stand with, vote for,
+follow or join a log that lacks it, and waits instead. A leader of a log that needs witnesses, and that is found to lack a
+landmark stops, and says that it was started on an old disk, unless its disk was ever trusted. Guarantees has the limits.

@@ -27,3 +27,15 @@ rounds running in which all are done.
 In 3 of 400 simulated runs, a load's part that had been hidden came back during a purge, and passed for a new one. A part that is found on the disk now counts as old.
 
 A purge that a tag stands against is refused, not applied around the tag. Otherwise it would either break the tag's promise or its own.
+
+## The rules as of 0.6
+
+`PurgeTable` moves one table's retention epoch forward. While the trim epoch is below it, or a node reports that step 2 waits, the leader parks ranges that have no majority, and leaves silent holders behind. Each node's `Purger` then waits for these in turn:
+
+1. The trim epoch has passed the purge. A table with a range that is parked, or an open load or a draft that may have its records, from before its purge is put off, and the others go on.
+2. Every intake file from until then has gone, and the log has been asked again about every part of a load. Parked chunks are copied to a new file.
+3. The commit log's file has been rewritten from a newer state. A former member fetches that from the leader. Logs and manifests that were put aside have gone.
+4. Every replica of the table has been merged whole, into a segment that is labelled with its range, and no other segment from before the purge is on the disk.
+
+The manifest records that. A chunk that was sent before the purge undoes the record, as does a segment or an intake file that comes back to the disk, so the caller's node needs all nodes to be done in two rounds running.
+Once the trim epoch has passed such a chunk, holders refuse it, and its sender asks the log about its writes again. The leader takes the keys out of a command whose records it can no longer take, and widens them to whole ranges if it has both repeats and new writes. A replica that is not yet purged is merged on its way to a peer.

@@ -175,7 +175,7 @@ machine; eight columns. Medians of 200 small requests, or of three large ones, i
 | scan | 767,000 | 720,000 | |
 | a large result, entries a second | 2,100,000 | | 1,170,000 |
 
-[The store](../docs/internals/store.md#figures) has the waits of writes while jobs run, and [storage](../docs/internals/storage.md#figures) what writes cost jobs.
+[Another entry](earlier-figures.md#writes-and-loads) has the waits of writes while jobs run, and [the runs of 0.4](runs-of-0-4.md#storage) what writes cost jobs.
 
 ## One analyst beside another
 

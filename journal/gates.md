@@ -63,3 +63,17 @@ Two scheduling tests failed once the simulator's random draws changed. They comp
 - A paused relay still delays jobs by 1.3 to 1.4 s at 1,000 nodes. Noticing takes 0.35 s; the rest was not traced.
 - 1,000 nodes with batches of the full size do not fit in memory, and nor did the 19,000 pages of the load that failed.
 - A first rehearsal of `hot.toml` on 72 processes had job waits of 4 s, on a machine with a load average of 75 to 97. On 8 threads of its own the p99 was 0.9 s.
+
+## The rules as of 0.6
+
+Above `direct_nodes` nodes, the leader gets few calls however many have something to ask. Requests wait on the nodes that make them.
+
+| rule | what it prevents |
+|---|---|
+| a node reads through a relay of its cell, and a starting node calls through a sponsor. With over `direct_nodes` cells, relays call through a dedicated follower | every node connecting to the members, and polling them for a leader |
+| after its first command a node connects to that follower, or with fewer cells to the leader, at a random time within 30 ms for each node. Its commands then go straight there, and to a relay only if that is late | a write waiting for a slow relay; all nodes connecting at once |
+| a caller has at most four commands or queries under way | a long queue at the leader |
+| a slow call is first repeated after four election timeouts | repeats that keep a busy leader busy |
+| each of those joins the commands that it gets into one call, and answers snapshot reads with one read, begun after they arrived | a message to the leader for each write and job |
+| they remember how far a new leader has confirmed an old one's history | a read at the leader for each node after an election |
+| a member spaces long replies, whatever the cluster's size | heartbeats waiting behind a large epoch or layout |

@@ -149,3 +149,48 @@ doctored records and on the real bugs above, not on planted bugs.
 
 At `583a23b`, five local nodes for 3 minutes with 32 faults of 16 kinds: 6,873 acknowledged batches, 73 of unknown outcome, and 8,528 exact reads, with no violation. The simulator passed
 3,600 new seeds, and three program generators 12,000.
+
+## The rules as of 0.6
+
+| promise | check | rule |
+|---|---|---|
+| An acknowledged batch survives, is in its snapshot and all later ones, and in no earlier one | every `get`, `scan` and job is compared with its snapshot. A third of them ask for an older one, often the number just before an acknowledgement. The record ends with a full scan | `get_answer`, `scan_answer`, `job_answer` |
+| A batch is atomic, and its last operation on a key wins | batches span ranges and repeat a key | the same |
+| A refused batch is in no snapshot | it is left out of the rebuilt ones. Some batches have a bad last record | the same, `refusals` |
+| A batch of unknown outcome is whole from some snapshot on, or in none | one key of it, which nothing else touches, is read at older and older snapshots to find where it took effect. All its other keys must agree, in every read | the same |
+| Batches with one number apply in one order for every reader | all writers overwrite pairs of keys at the two ends of the table. The orders that readers see must have no cycle | `one_order` |
+| A retry is applied once, and gets the first snapshot | acknowledged batches are sent again, to other nodes and after later batches | `applied_once` |
+| A job's result is that of one machine, with no record missing or counted twice | CPython runs the same function on the rebuilt snapshot. Types, float bits, dict order and the job's own exception must be equal. An answer of over 50,000 characters is compared by its SHA-256 | `job_answer` |
+| A load shows whole at its commit, and its later page wins | pages are staged on different nodes, the last one first | `get_answer`, `scan_answer`, `job_answer` |
+| A new column changes no other value, at any snapshot | each process adds about one while the others work | the same |
+| A detached job can be picked up through any node, and a saved result is the job's | some jobs over HTTP are detached. With `--save-share`, some are saved and read back through another node | `job_answer` |
+| A detached job outlives its node | the client asks whether it has a copy, and picks it up after `--pick-up-after` seconds. With a copy, it may be lost only if the nemesis stopped its node and another meanwhile. Without one, only if a fault struck its node. Faults from outside the record excuse nothing | `kept_jobs` |
+| A save that replaces or appends takes effect whole, at one snapshot | two thirds of saves go to a table with records. Its snapshots are bisected, and each must hold the old records or the new | `job_answer` |
+| A save into a table that the job read undoes no change | with `--backfillers`, racing jobs add one to a counter in an eighth of a table's records, while some of those are written and deleted. Each read must show every key's last change, and every save once and whole | `backfills` |
+| Users who take turns on the same drivers and workers get their own answers | with `--users`, each job is sent by one of them, who may only read | `job_answer` |
+| Updates, deletes by prefix, tags and purges keep their promises | with `--curator 1`, a client makes them on a table of its own. Each read, at a tag too, must show exactly the changes before it. After healing, a purge must finish. Only the simulator, `test_erasing.py` and `test_purge_faults.py` search the disks | `curation` |
+| Counts, heads, samples and an exception's record are exact | with `--explorers`, clients ask for them, and each is compared with its snapshot. The checker works out a sample's accounts itself. An exception without its record is only counted | `count_answer`, `head_answer`, `scan_answer`, `job_answer` |
+| A load, a save, a new column, a retention rule and a drop are each made once | with `--stewards`, clients that lose a quarter of their replies do all these to a table of their own, again and again under one name | the client checks, and `timeouts` reports it |
+| A retention rule deletes only what is too old, for good, and nothing once it is cleared | the same clients write fresh, old and timeless records around their rule | the client checks, and `timeouts` reports it |
+| A lowered right holds, and a backup restores its snapshot | with `--keepers`, a client lowers a user's right between two writes, backs the table up before and after writes, deletes, updates and a new column, and compares what a restore gives | the client checks, and `timeouts` reports it |
+| A second table is read at the job's snapshot | one job is given the changing table again as its second, and joins the two | `job_answer` |
+| No job takes a node down or stops others | with `--hoard-share`, some jobs allocate without end. They must get an error, while every other rule holds | `refusals`, `error_kinds`, `node_exits` |
+| A read uses the snapshot that it asked for | compared with the receipt or the response | `asked_snapshot` |
+| Reads never go back, for one client or across clients; a new batch is numbered above all that was seen | each operation against all that ended before it began. Half of the traffic is bare HTTP without `Chunkwise-Seen`, so that the client cannot hide a stale node | `real_time` |
+| Code that cannot be split is never answered wrongly | a job whose every step depends on the last must be exact, and one that reads the clock must be refused | `job_answer`, `refusals` |
+| Missing data is an error that names its cause, never a partial answer | only the errors documented for that call may occur, and `Unavailable` must name a range, the log or nodes | `error_kinds`, `named_causes` |
+| A snapshot is kept for `snapshot_retention` | no `SnapshotExpired` sooner. `record` needs the cluster's setting in `--retention-seconds` | `retention` |
+| A failure costs only time | every call ends within 10 s of its timeout. After healing, every node takes a write and runs a job within 90 s. No local node stops by itself | `timeouts`, `recovery`, `node_exits` |
+| Lost copies are replaced | within those 90 s, `status` must count no range short of copies | `copies` |
+
+| local fault | what happens |
+|---|---|
+| `kill`, `kill_leader`, `kill_relay`, `kill_two`, `kill_all` | SIGKILL, and `chunkwise up` up to 6 s later. Nodes are replaced after 3 s |
+| `pause`, `pause_leader`, `pause_relay`, `pause_two` | SIGSTOP and SIGCONT |
+| `slow_relay` | a relay runs for 2 ms in every 150: enough to answer pings, but not to keep up |
+| `reboot`, `reboot_all` | a kill that also erases the marks |
+| `old_disk`, `old_disk_reboot`, `empty_disk` | the node's folder goes back by some seconds, or is removed |
+| `corrupt_disk` | files have a bit flipped, are cut short or are removed |
+| `stop`, `maintenance` | only if `--faults` names them: a node gets SIGTERM, in the second case once it is in maintenance. Add `--set=checkpoint_interval=0s` to have every job go on from checkpoints |
+| `drain`, `full_disk` | only if `--faults` names them: a node is drained and comes back, or runs on a small file system that another program fills |
+| `cut`, `cut_leader`, `cut_relay`, `cut_two`, `cut_one_way`, `cut_between_two` | likewise: packets between nodes are lost in silence, while clients reach them all. Each node then runs with TLS in a network namespace, which needs root |

@@ -61,3 +61,29 @@ Parking of ranges that have their majority, and all that the balancer did when "
 ## Not done
 
 A node that is back copies whole ranges, though it lacks only the newest writes. Segments differ from node to node, so a difference would have to be read by epoch, and deletes are kept only for `snapshot_retention`.
+
+## The rules as of 0.6
+
+| what | goes when |
+|---|---|
+| intake chunk | the **trim epoch** passes it. That needs every holder of every range that is not left behind to have synced it, which they do every `flush_interval`, or sooner under pressure |
+| orphan (never committed) | the trim epoch passes its expiry, `chunk_expiry_epochs` after it was sealed. Or after `orphan_after` its holder has the log **disown** it, and finds that the log does not have it |
+| old version of a record | the **retention epoch** passes its successor. That trails the log by `snapshot_retention`, and stops at the leases of those who may read the table. The layout lists the tables for which it is behind the cluster's. A version that a tag sees stays |
+| lease | its node has not renewed it for `snapshot_retention`. A node takes one, for each user's oldest snapshot, once a job has run for a quarter of that. If a tag keeps the snapshot of all the user's tables, the lease only names it. A tag that is read stays, unlisted, even if it is removed |
+| load's parts | its epoch is trimmed, it is abandoned, or it stages nothing for `load_timeout` |
+
+The trim waits for every holder as long as it can, since one that it passes must copy its ranges again (`cluster/trim_plan.h`). It then **leaves behind** a node that:
+
+| is | when |
+|---|---|
+| silent for `rehome_after`, or that much longer in syncing than the median holder | chunks and parts of loads take three quarters of `max_untrimmed_bytes`, or their descriptions 1/64 of the leader's memory; changes to the layout take 1/16, or one has to wait; a table has 192 untrimmed expiries; a purge waits |
+| five heartbeats later than the median holder in syncing the oldest quarter | chunks take three quarters of `max_untrimmed_bytes` |
+| heard by the leader, but by under half of the peers that it pings | that has lasted for `rehome_after` |
+
+The `Trim` command marks such nodes in the layout. They keep their ranges, and get no new ones. The trim still waits for a majority of each range's holders, on two machines and in two
+domains if two are up. A marked node's copies count neither for `status` and `can-stop`, nor when a holder is removed. A replica below the trim epoch answers no newer snapshot and vouches for no write.
+Its node copies the range from a peer, with no command, and the trim waits for copies that are on their way. The mark goes once the node has synced all its ranges.
+
+Once half of `max_untrimmed_bytes` is in use, or the trim is as urgent as above, ranges without a majority that is whole and keeps up are **parked**. The leader repacks their slices into chunks of their own, table by table, and trims the
+rest. Their replicas catch up from those. A replica that waits for a chunk counts as a lost copy. A chunk that cannot be fetched is parked
+as it is, so while anything is parked a holder asks the log before it drops a chunk. If it has several tables, the leader divides it later, so that it holds up no purge.

@@ -121,3 +121,9 @@ A process that has imported packages is never shared. Plans and parsed sources c
 | interrupt the reset | it runs with all signals blocked, on its own stack, calls no library, and has no restartable sequence. There is no other thread |
 | block the signal, or leave a message half read | the process is then ended, after half a second at most |
 | keep a descriptor, a register, a signal mask or a thread pointer | they are closed or set again. The first five descriptors cannot be closed, and the node empties standard error |
+
+- A shared worker opens segments before its checkpoint, and they stay open for all its users. Newer ones are sent again in each turn.
+  It is replaced once that has cost more than a new worker, or to let go of deleted files, which it does within 30 s.
+  It serves on while its successor is made, unless memory is short. The successor opens all the table's segments that any of the node's workers has had.
+- A shared driver is reset after its job, unless its user had one of the node's last few jobs. Then it keeps their sources and plans, until another user needs it.
+- A user's kept addends briefly outlast a reset. Their pages are new, so a shared worker keeps none for a loop that makes them cheaply.

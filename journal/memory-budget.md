@@ -153,3 +153,49 @@ reached 1,945. Batches of only 4 MiB passed the budget too, and there were two c
 - For huge ones it was live. Each node could send one chunk of any size ahead of its credit, and the window grew with the rate of delivery, so
   one holder took in the batches of all. The last row's three changes were not measured apart.
 - One batch at a time still takes about twelve times its size while an earlier one is merged. Streaming it through was not built; larger batches are refused.
+
+## The rules as of 0.6
+
+| what | share of the budget | past it |
+|---|---|---|
+| requests, responses and kept results (`io/memory_budget.h`) | a quarter | they wait for each other, and never for jobs |
+| pages that a holder reads or sends (`jobs/page_memory.h`) | an eighth | they wait; a larger one goes alone |
+| results that are collected before they are sent, and large exceptions | an eighth | all but the oldest job wait |
+| the store's write buffers, and its caches of chunks and rounds | at most 1/16, 1/16 and 1/32 | they flush, or forget |
+| flushes and compactions | a quarter | they wait; a larger one goes alone |
+| replicas' deltas, for as long as any reader holds them | 1/8 | scans read the layers |
+| recent writes that are encoded for one reader, for as long as it holds them | 1/24 | readers wait for a flush and read its file. If the disk fails or hangs, they share one layer in memory, and have 1/12 to resolve updates in |
+| writes in intake; those that the whole cluster has yet to deliver | a sixteenth each | writers wait |
+| scratch rows | a quarter | they spill |
+| dealing and sorting; kept addends | an eighth each | steps wait; a sum scans again |
+| rounds' results (`jobs/result_memory.h`) | a sixteenth for one job, and an eighth for all | the job holds more in the cluster, or later jobs are put off |
+| one message from a driver or worker | a sixth. Large runs come in parts of 8 MiB | the job holds more, or fails |
+| one entry of a held collection, such as a hot key's list | a twentieth, as it is copied about eight times | the same |
+| audit events that wait for a second and third node | 1/32 | later ones get their copies when the nodes are back |
+| drivers and workers | whatever is left | see below |
+
+A `get`, `scan` or `export` first reserves four times the size that its page is likely to have. A holder does not send a larger page, but
+says its size, and the node asks again once it has the room. A record of over about a sixth of the budget gets `LimitExceeded`.
+A write, or a page of a load or restore, reserves four times its size, with the columns that it leaves out. A batch of over a fifteenth of the budget gets `LimitExceeded`.
+Nodes of under 540 MiB allow less, down to 7 MiB.
+
+While jobs or large requests run, the node measures itself and its processes every 10 ms, or sooner while use rises fast (`worker/memory_watch.h`).
+It keeps freed memory for 2 s, for 50 ms once its own process has a quarter of the budget, and not at all from half.
+
+| use | what the node does |
+|---|---|
+| over 70% | ends idle workers and drivers, gives freed memory back, spills new rows, and starts new jobs two at a time |
+| over 87.5%, or about to be | kills a process of the youngest large job. A piece runs again after a pause. A driver's job is **put off** |
+
+The oldest large job goes on, so one always finishes. A job that is put off starts again at the same snapshot when an eighth of the budget is
+free, the next time a quarter, and then half; or when it is its node's oldest. So does one whose results or spilled rows do not fit beside
+other jobs'. Its timeout runs meanwhile, and the wait is in its receipt's `queue` seconds.
+
+A job is **heavy** on a node once it has had, or its round is predicted to need, 0.1 s of all the node's workers. Rows that it writes and its
+driver's time count too.
+
+- The heavy jobs of a share group run oldest first (`jobs/scheduling/job_order.h`). A job's pieces wait, and its driver is paused, while older ones could keep
+  every worker busy twice over. So jobs finish at the same rate however many are waiting.
+- A job does not wait for one that is 16 times as heavy, or 6 times if it is another user's, and a light job waits for none.
+- When a user's new jobs find no place among `running_jobs`, or no memory, the youngest of their heavy ones are put off (`jobs/scheduling/admission.h`).
+  When many users have taken all the places, so is the youngest job of any that is heavy or has had 0.5 s. The older half keep theirs.

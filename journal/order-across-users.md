@@ -81,3 +81,21 @@ An overload of code that never repeats would still pay that. Whether a job is a 
 
 The sanitizers found 152 bytes lost for every job. The refusal was written `throw error(co_await ...)`. The exception is allocated before its operand is evaluated, and a job that ends in time cancels that wait, so it was never freed.
 The wait now comes first. No other `throw` has a `co_await` in it.
+
+## The rules as of 0.6
+
+- A job is long if it takes over 25 ms of each worker. While both kinds wait, a group's long jobs together keep a third of the time, so that they do not starve. They get no more once a short one is overdue.
+- A brief piece starts beside a running one of its group that is due later, so an old job does not wait for a worker in each round.
+- A **lookup** is a round of up to 50,000 records and 2 ms. For every four workers, one more may run lookups, so they wait for no other piece.
+- Work is cut to about `longest_piece_time`, since a running piece is not interrupted. A program that is new to the node is taken to be slow.
+- A piece that overruns by far gives up its place and runs on beside
+  the others until its job's timeout. Their number is bounded.
+
+A job that has stood still in a queue for 2 s is judged by the number of older jobs ahead of it, and the pace at which such jobs have been leaving (`jobs/scheduling/load_shedder.h`).
+If it would not reach the head with a tenth of its timeout to spare, it fails with `LimitExceeded`: "the cluster is overloaded", with the length of the queue.
+
+- A job that comes while others are being refused needs time for twice the forecast, which keeps the queue at about half of the timeout.
+- It is judged on arrival, before it has a driver, if its code has had to queue each time since the refusals began, with the same table and parameters.
+- A queue that hardly any job still joins, as after a burst, gets a far more hopeful forecast.
+- Lookups pass the queue, even if their function's scans are refused. Another share group's queue does not count.
+- A node judges by its own queues. It refuses nothing before it has seen four jobs through, and jobs with a timeout under 2 s only on arrival.

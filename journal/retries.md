@@ -64,3 +64,21 @@ The lost node had made the table, so the client's next attempt was told that it 
 
 A later attempt drops the earlier one's table, even a complete one, and makes its own. Every command names a table by id, so the
 earlier attempt can then do no harm. If the client is lost together with the node, an empty table stays.
+
+## The rules as of 0.6
+
+| what happens | what the round does | added wait |
+|---|---|---|
+| a holder or head dies | plans its keys again | a round trip, and the lost work |
+| it is late (among six or more, 35% slower than half the others or 5% slower than all, plus 15 ms), unless fresh news shows it no further behind than the cell, or than the other holders of its keys | **recalls** the pieces that it has not started; other holders run them at their old place in the queue | a round trip |
+| it neither does a short share nor gives it back | asks the other holders too | 0.15 to 0.3 s more |
+| it is paused or cut off | pings it once it is quiet or late, and plans again when a ping has gone unanswered for `silence_limit`; the first request stays open | about 0.6 s, once for each job |
+| it answers pings but takes several times as long as the others, and as its share should | asks the other holders too, once a round and from a small budget of requests | |
+| an order or its answer is lost, though the node answers pings | asks every 2 s whether the node is at work on it, and if not sends it again | 4 s |
+| its replica lags | the holder refuses after 300 ms, and is avoided for 3 s | 0.3 s |
+| the range has split, merged or moved | the holder serves what it has whole, and refuses the rest | a round trip |
+| a block fails its checksum | the holder checks and repairs its replica; another holder is asked | a round trip |
+| a worker is killed from outside | another holder is asked; if that keeps happening, `LimitExceeded` | |
+| the driver is killed from outside | its node starts the job again; the third time, `LimitExceeded` | the lost work |
+| a range has no majority | waits until the job's timeout, then `Unavailable` naming the range | |
+| the driver's node dies, or is drained and removed | another node goes on with the job, at the same snapshot | |

@@ -21,3 +21,12 @@ A list's key is its position, so appending one would replace yesterday's first r
 
 An empty result shows no types. Making no table would break the next line of the analyst's script, and guessing would refuse tomorrow's result. So it
 makes a placeholder, known by having never been written and only `bool` columns, which the next save drops.
+
+## The rules as of 0.6
+
+Writes and loads are sent as `UnlessHeld`, and again when the hold has ended. After 2 s, or half of their timeout, they are sent bare. A bare commit in the interval, another checked load or an expiry
+ends the hold, so the save's commit is refused and it goes back to step 2. Thus no clock decides anything, and a save whose node dies holds nobody up for long.
+Merges keep every delete above the retention epoch, and the commit is refused if that has passed the job's snapshot.
+After an older tag they lose only records that came and went. So a save at one goes ahead if the tag has all its keys, or the log has seen no delete or expiry of the table since.
+
+A save of updates is checked if its job asked for a column that it sets. Step 2 then compares those columns of its changed records at both snapshots.

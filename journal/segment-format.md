@@ -71,3 +71,53 @@ Two copies of wide text were then removed, as was most of the hashing of text th
 unique. The real remedy is not to rewrite wide columns with the narrow ones, by keeping them in files of
 their own that merges only point into. That is not built. At 250 records a second for each node the
 cost does not show.
+
+## The rules as of 0.6
+
+| what | found | then |
+|---|---|---|
+| a failed checksum or a bad sector in a segment | by a read, or the scrub | the replica counts as missing, and is copied from a peer |
+| a segment file that was removed or replaced under a running node | within 10 s, or by the scrub if its size is the same | it is written again from the node's mapping |
+| a manifest that was removed, damaged or replaced under a running node | within 10 s | it is written again. A sound one that the node did not write is first renamed `manifest-unread`, and its replicas are used |
+| the same for `commit-log` | within 10 s if its size is wrong | it is written again, as it is at each scrub |
+| an intake file that was removed or damaged under a running node | within 10 s if it is too short, or by the scrub | its chunks are copied from their other holders |
+| an intake file that is missing at a start | when its chunks are asked for | they are copied from their other holders, and the file is read within 10 s if it comes back |
+| a segment that is missing at a start | at once | its replica counts as missing |
+| a manifest that is missing or damaged at a start | at once | its copy is used; without that, all replicas count as missing. One that is damaged or cannot be read is renamed `manifest-unread`. If the next cannot be read either while that is kept, the node waits until it can |
+| a part of a load that is missing, damaged or unreadable at a start | at once, or when it is asked for | it is fetched from another holder, and the file is read within 10 s if it comes back |
+| a bad header or sector in an intake file, or one that is cut short | at a start | the chunks around it are kept, and the file is read again every 10 s |
+| a folder that cannot be listed in full, a link to a volume that is away, or a volume at `intake/` or `segments/` that is not yet mounted | at a start | the node says why, and waits. To do without that volume, remove `intake-is-a-volume` or `segments-is-a-volume` |
+| a node's folder that is moved, removed or unmounted under it, or a volume at `intake/` or `segments/` that is unmounted | at once | the node writes and removes nothing until the same folder is back, or it is restarted |
+
+What looks like damage may be a disk that is away for a while. So until a peer has supplied a copy, the node checks those files again every 10 s and at each start, and goes on from them if they pass.
+
+No file goes while a range lacks what it holds. A start removes no segment, since it cannot yet tell which ranges lack what.
+
+| file | goes once |
+|---|---|
+| a replica's segment | a saved manifest has its successor, or the log has given a range that it served to other nodes |
+| a replica of other nodes' keys, as on an old disk or one from another address | most of their holders say that they have all that it has. Until then they may copy it |
+| the segments of a damaged or outdated replica | every range that it overlaps has a replica here with all that it had synced. If the damage is in a part of a load, an incomplete one will do, as the sound part needs that file's place |
+| the segments of a replica that lacks one, and any that no replica names | the node has caught up on their keys, or most of their holders have. If those cannot be read, it must lack nothing |
+| `manifest-unread`, and `-2` and so on if there are more | it has been read, or the node lacks nothing |
+| a part of a load, or a file that cannot be read and may be one | the log no longer lists it, whichever replicas have taken it. One that never was in the log waits for `orphan_after` |
+| a segment that was never finished (`.partial~`) | the node starts, or next lists its segments |
+| an intake file | its chunks are past use. It takes no more once the first is. One from before the start also waits until every write from before the start is trimmed, and nothing is parked |
+
+So after a crash, the half-written output of a merge keeps its room for `orphan_after` (a minute), and other leftovers until 10 s after the node has joined and caught up.
+
+4. Files are merged until each is several times the size of those above it. Before the upper ones pass `compaction_percent` of the
+   bottom one, all are rewritten as one. That drops deletes, expired records, and versions
+   that no tag, and no snapshot at or above the retention epoch, can see. Each replica draws its own threshold, up to that setting, so that they take turns.
+5. Above `compaction_bytes_per_second` a node compacts only to keep few layers above the bottom, and
+   those no larger than it. It catches up when writes slow down. A replica whose upper records are mostly in solid blocks is always compacted in that way, until the rest pass `compaction_percent`.
+
+Split and merge only change the manifest: the new replicas use the old files, clipped to their keys.
+A file is rewritten early if a replica uses little of it, or much of it is dead. A
+bulk load's segments are written before their epoch is known, and become layers as they are. Staging one writes no manifest: a start takes back those that it finds.
+
+A merge holds one block of each input, and writes its output in pieces of half the write buffer. It takes at most 256 layers, whose largest blocks
+together fit in that size too (at least 32 MiB), unless they are only two. A flush takes its layers within the same bounds.
+
+Compactions get a tenth of a core that jobs want, and all of an idle one. They go ahead of jobs once a replica is far behind,
+or when a flush might wait for their memory.

@@ -52,3 +52,16 @@ So on one machine the nodes' part falls by up to a quarter, all of it from packe
 waiting messages need 512 MiB of `job_memory_bytes`. A third kills, pauses, restarts or cuts off a counterpart in six cells.
 
 The test of two hops had four cells, where rows now go straight. It has seven, and cuts the same links.
+
+## The rules as of 0.6
+
+A round's live values ride on its orders, compressed once if there are five nodes or more (`jobs/arguments.h`). They are a **broadcast** (`exchange/broadcast.h`) if they are over 256 KiB, or if
+the driver's node would send over 2 MiB of them in all. On 1,000 nodes that is 32 KiB, compressed.
+
+- Each node fetches it once, in compressed slices. Each slice comes down its own tree of **mirrors**, first across the cells and then within each (`exchange/mirrors.h`). The trees keep to the cells and seats that the round reads.
+  A node sends at most about eight copies of a broadcast of one slice, and about two of a large one. A silent mirror is passed over. Under five readers, each fetches a plain copy from the driver's node.
+- Workers map it read-only, and each decodes its own copy. That may take longer than the scan, and a worker that is reset for another user must do it again.
+  So such a round goes to few holders, in few pieces, and decoding does not count towards its time for each record.
+- It belongs to one attempt at one job, and the node attaches its name. No other job can name it, even with the same bytes.
+- A node keeps a job's latest two. They count as its scratch state, and may spill.
+- Each round checks its checksum. A bad copy starts the job again.

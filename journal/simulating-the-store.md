@@ -88,3 +88,24 @@ clean under ASan and UBSan, at 2 s each.
 - **`least_piece_time` in the workload test.** With the default, 200,000 records are not worth five nodes,
   so the old form asked the planner to choose badly. The setting is scaled with the table, and the
   assertion is unchanged. Left as it is; only the benchmark shows the default using every node.
+
+## The rules as of 0.6
+
+| file in `world/` | its job |
+|---|---|
+| `scenario` | draws the cluster's size, cells of 3, 4 or 32, ranges from 1.5 KB, tiny caches and timers, and which faults occur. A fifth of the seeds get 8 to 10 nodes with relays and sponsors |
+| `clients` | writers that retry, one that does not, a bulk loader, jobs, scans, reads of single replicas, other tables coming and going, a new column, and expiries. In the last 100 seeds of each 500, also counts, heads, samples and the record on an exception |
+| `curators` | in seeds 500 to 999 of each thousand: two clients that race on another table with updates, deletes by prefix, expiries, tags and purges. From seed 900 on they give up ranges in place of tagging. `curated_model` checks what is read of it, and what is left on purged disks |
+| `streamers` | in seeds 700 to 799 of each thousand: readers that race for a stream's offsets while its settings change, and drafts that are published or discarded |
+| `nemesis` | the faults below, for 5 to 15 s |
+| `model` | checks all that clients sent and got. It knows nothing of the implementation |
+| `run` | ends the faults, and checks recovery |
+
+| faults | kinds |
+|---|---|
+| processes | kill, crash that loses or tears unsynced data, pause, a starved event loop, reboot, power cut, most nodes crashing just after an acknowledgement |
+| network | partitions, one-way cuts, a node's link with a long delay or a low rate; dropped, duplicated, delayed and reordered messages |
+| disks | slow, full, failed writes, syncs and reads; emptied, rolled back to any earlier moment from the founding on, bits flipped; a voter rolled back beside lagging ones; every node starting on absent or unreadable segments just after a load and a split |
+| minorities | a failure domain crashed or cut off, or a disk that takes 2 s for everything, until the trim has left it behind |
+| clocks | jumps of up to 20 s |
+| layout | nodes added, drained and destroyed; splits at random keys; moves to any node, committed late |

@@ -48,3 +48,8 @@ The worst is just over the target of 2 s. Those writers used all five nodes, the
 Another developer (a model) tried 1 Mbit/s with a long queue. The leader kept its post there, and every wait was 0.12 s in place of 0.01.
 
 **A slow disk never held commits up**, since the followers are a majority without it. I had expected it to. It counts all the same, with a high threshold, because such a leader leaves the log no member to spare.
+
+## The rules as of 0.6
+
+A leader is **slow** while its timers are 12 ms late on average, a round trip to a majority takes 60 ms, or a write to its disk 500 ms. It then has its followers time their round trips to each other.
+If most voters are five times quicker, it resigns in favour of one of them, after 0.5 to 2 s: the slower, the sooner. Each successor waits twice as long, in case leading is what slows a node, until leaders have been prompt for a while.

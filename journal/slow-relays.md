@@ -91,3 +91,54 @@ With batches of 4 kB, 10 s of that made writes and jobs wait up to 27 s, and 24 
 So writes alone do it, and none of those changes was kept. The slow relays get more offers and pulls than they can take. Pings to them go unanswered, so nodes pull from a second and a third, which have no offers and fetch from every holder.
 Heartbeats wait in the same queues, the nodes become suspects, and writes are refused for lack of a majority. That order is read from the counts of messages, not traced.
 Credit comes too late, as its window opens at 24 MiB and is in bytes, while these relays are short of messages. [A later entry](slow-cells.md) has the cause, and most of a cure.
+
+## The rules as of 0.6
+
+A heartbeat carries the epoch through which the node's replicas are synced, the epochs whose chunks it has, and the sizes of its replicas. A node with many
+replicas sends only the changes that the leader lacks. Its relay sends the leader all new reports in one message, and hands back the
+**suspects**: nodes that no relay has heard for five heartbeats. Suspects steer routing and make requests wait; they decide nothing about correctness.
+
+The leader's `LagWatch` **passes over** a relay that lacks an epoch for 0.3 s more than twice what is usual among relays, or longer on a slow network, and says so with the suspects. The cell's next node takes its place.
+It does the same for a dedicated follower that is slow to answer it, which others then neither call nor read from. That lasts ten minutes, and happens to at most two nodes of a cell in 30 s.
+
+`PeerHealth` is each node's own, quicker knowledge, which writes and jobs share.
+
+| a peer is | when | so |
+|---|---|---|
+| late | a call has waited a **tick** (50 ms), and a ping another | a call that either relay can answer goes to the other as well |
+| shunned | another answered first, or it failed or lagged | others are preferred for 3 s |
+| silent | a ping has gone unanswered for 0.4 s, or longer if it was slow before | calls to it are given up until it answers one |
+
+So a peer that only waits for the log is not left, and a slow log causes no extra calls. When both relays are silent, the next node in line acts as one.
+
+If two peers in a row are slow to answer pings, the cause is this node or its whole cell, and asking others would only add to the load. All those waits then grow by twice that **usual trip**, and jobs move no shares for six times as long.
+While it is over a tick, the node gives its chunks to the next cell, and reads the log past its relays.
+
+A starting node first asks a seed for a sponsor. Each seed lets the first few of a crowd call the log themselves, and gives each later one an earlier one.
+A sponsor's address hashes lower than its guest's, so nobody waits in a circle.
+
+Credit is a backstop for a cell that cannot keep up; an ordinary write asks for none. Relays tell the leader how far their nodes have pulled, and a cell counts as far as most of its
+live nodes are. The leader's `CreditBank` compares the bytes that some cell lacks with a window. Once they fill three quarters of it, credit is **scarce**,
+which writers hear with their next commit. Chunks then need credit, as those of over 2 MiB always do, and it is given while the window has room:
+
+| the slowest cell has | the window is |
+|---|---|
+| kept up for 2 s, or a node was passed over in the last 5 s | twice what it delivers in about a third of a second, and at least 24 MiB or 160 KiB a node |
+| lately been more than that time behind | about what it delivers in that time |
+| not moved for 2 s, or longer with a large backlog | set by the other cells, since fewer writes would not help it |
+
+A table can also outrun the holders of one range, if its keys only rise or it was not presplit. A range is as far as most of its live holders are. Once those fall behind
+on the table, it is **paced**: each of its writes first needs credit from a window of the table's own, which follows the same rules. So only its own writers wait, and jobs on those nodes
+wait about a second. Pacing ends a while after the last such backlog.
+
+That time grows with the cells, and with the longest usual trip that a relay reports. Small writes pass large ones, and may overfill the window a little.
+A write that gets no credit by its deadline is refused, and has stored nothing. If the leader cannot be asked, writes go without credit.
+
+The leader's `ChunkKeeper` asks a holder to make sure of the copies that its heartbeats do not vouch for, which
+fills in third copies and those lost in a restart. Holders take turns. It gives the chunks of a silent, failing or draining node to another,
+adds a holder where the cluster has grown, and moves a copy where two share a domain and need not. Staged parts of loads are kept in the same way.
+
+`CopyCounter` answers `status` and `can-stop`. A replica's newest writes are only in memory, so a range is short of copies if its replicas are, or any
+chunk or staged part within its keys. All are while the log needs a member that is still recovering, or has its majority in one of three domains.
+Only nodes that are heard from after the question count. Up to 32 nodes are asked at once; a larger cluster's answer waits for
+heartbeats, which takes about a second.

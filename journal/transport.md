@@ -36,3 +36,9 @@ get 0.5 ms and a write of one record 3 ms.
 Parsing a job's parameters and printing them again would turn a big integer into a float, silently.
 So parameters and JSON results pass through as text, and a record's numbers stay text until the
 column's type is known, which also keeps a decimal's digits.
+
+## The rules as of 0.6
+
+A message has at most 256 MiB. Messages of up to 32 KiB, up to 2 MiB and larger queue in three lanes,
+which take turns by the frame. On a slow link, frames and the kernel's queue shrink to what it carries in 40 ms; a call that carries records is not timed while large messages move, of which their receiver tells the sender every 50 ms; a chunk that is given up on is withdrawn, even in mid-message; a call into a full lane fails with `kOverloaded`. A request may run
+twice, late or out of order.

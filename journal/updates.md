@@ -42,3 +42,12 @@ newer value in its own columns, as any write can.
 | a sum over the table | up to twice the CPU time between the two, after slower first runs, and then as before. While a tag keeps the old versions, two to four times |
 
 A purge of that table took 6 s.
+
+## The rules as of 0.6
+
+| until then, a read | |
+|---|---|
+| of other columns | passes over it, as does a delta of those |
+| of its columns | resolves it for those keys and columns alone, or waits for the flush if that is, or turns out to be, too much. If the range has split meanwhile, or the disk takes no writes and the result does not fit, the copy refuses and the read is tried again |
+
+A load, a copy or a merge of ranges needs the recent writes among the layers. Those from the first update to the last then become one layer that holds the batches as they came. Any layer of updates is flushed at once.

@@ -59,3 +59,24 @@ On 24 processes, 13 were killed and wiped under a writer. It had 49 more batches
 An independent tester (a model) lost 6 or 7 of 12 disks 19 times, under puts, deletes, updates and loads and with a kill or pause during the give-up. All 98,000 keys that were last written after a loss were exact.
 
 **What is left.** Updates still cost what every write did. They could go unvouched at the price of a weaker promise, since the update of a lost record is lost with it.
+
+## The rules as of 0.6
+
+Heartbeats show a loss only seconds later. So before step 1, and before a load commits, `ReplicaCheck` has one holder of each range **vouch** that it has a whole replica,
+which has caught up since its start and waits for no missing chunk. Where that takes over `direct_nodes` holders, one node of each cell asks them.
+
+In a cluster with relays, puts and deletes that would need over three holders go **unvouched**, as long as the leader's word on the nodes is recent. The log marks their chunks, and giving up a range
+keeps them. So such a write involves its own node, two more holders of its chunk and the log, whatever the cluster's size. Updates always ask, since one cannot be kept without its record.
+
+When no live holder reports a whole copy of a range, the leader's `LossFinder` asks the holders what they lack, and asks the holders of any chunk that
+their replicas wait for. It sends the ranges that have no copy in reach out with the suspects. `give-up-ranges` asks the same of all a table's holders, and all other nodes for copies and parts.
+
+`GiveUpRanges` adds an **emptying** to the layout: an epoch, and keys that have no records at it. It stays for as long as the table. Holders make
+empty replicas as of that epoch. An older replica of those keys stops just short of it, as at a missing chunk, and is then cut out and dropped. So a replica's epoch
+alone says which side it is on. Reads of those keys at earlier snapshots are refused.
+
+An unvouched write may have been acknowledged after the loss. No holder has then synced it, so the log still has its chunk, or a parked one. `Salvage` replays the lost keys' writes from the first unvouched one,
+and stores the records that they leave in new chunks. It leaves out what was written before a load of the same keys was staged, as that load was vouched for and may have replaced it.
+`GiveUpRanges` commits those chunks in the next epoch, which is then the first that can be read. It is refused if it would miss a write.
+
+- The node that gives up a range holds that range's untrimmed writes in memory. It gives up fewer ranges at a time if theirs would take over 1/16 of it.
