@@ -199,3 +199,27 @@ driver's time count too.
 - A job does not wait for one that is 16 times as heavy, or 6 times if it is another user's, and a light job waits for none.
 - When a user's new jobs find no place among `running_jobs`, or no memory, the youngest of their heavy ones are put off (`jobs/scheduling/admission.h`).
   When many users have taken all the places, so is the youngest job of any that is heavy or has had 0.5 s. The older half keep theirs.
+
+## Allowances
+
+Six drivers that fill memory at once [passed the budget](bugs/hang-1720-a-late-look-let-jobs-pass-the-budget.md) whenever the node's look, or its order to kill, came late.
+
+| option | why not, or why |
+|---|---|
+| look sooner while use rises fast (e849e146) | it cut overshoots from 5 runs in 39 to 1, but a thread that has no core cannot look. Removed |
+| raise `RLIMIT_DATA` step by step | it counts addresses, which the allocator takes 32 MiB at a time, and every allocator would have to wait where it now fails. Not built |
+| count in CPython's allocator | it misses packages, native code and copied pages. Not built |
+| a counter of page faults that stops the process (`perf_event_open`) | exact, but Debian denies it to ordinary users. Not built |
+| **the process checks itself at each tick of its own processor time, and waits for a new allowance** | it cannot grow without running, so no delay elsewhere matters. A signal also interrupts one large `memset` |
+
+Each look shares half of the room below seven eighths among all children. What is unbounded is then one tick for each running process, which is 4 ms or about 6 MiB here. A killed process gets no new allowance, nor does any while the node is full and one is dying.
+
+The six drivers, sampled every 2 ms on a machine at a load of 50 to 150. The two sets of 30 runs were not alternated, so their times say only that nothing became much slower.
+
+| peak MiB, of 512 | median | the three highest | seconds, median |
+|---|--:|--:|--:|
+| looking sooner | 461 | 512, 544, 580 | 13 |
+| allowances, and forks that count at once | 452 | 462, 463, 479 | 8 |
+
+Those two changes were not measured apart. A tick is one signal and two short calls; its cost to jobs was not timed.
+A process knows only its page faults and its peak, which includes mapped files. Workers map tables, so they go by faults alone, and a huge page counts there as a small one.

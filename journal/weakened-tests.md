@@ -144,4 +144,4 @@ These have had no second reader.
   Moving an unrelated timer gave 3.5 on the test's own seed, with restarts: that job lost its state before its first checkpoint.
 - **`test_a_slow_cell_does_not_swamp_itself`** failed on the day that it was written, and is now an expected failure of hang-1620: see [slow cells](slow-cells.md#one-seed-misled).
 - **`test_jobs_that_fit_only_one_at_a_time_all_finish[hoards_in_the_driver]`** failed in two of three runs of all cluster tests: the node and its processes reached 527 and 519 MiB of 512. The test is unchanged.
-  From reading, six drivers that fill memory at once can take more in the 10 ms between two looks than the eighth of the budget that the watch allows for growth. The watch now looks sooner while use rises fast. Sampled every 2 ms, that load passed 512 MiB in 5 runs of 39 before, and in 1 of 39 since, so it is not wholly mended.
+  That was [hang-1720](bugs/hang-1720-a-late-look-let-jobs-pass-the-budget.md), which is fixed in the product.

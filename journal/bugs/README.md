@@ -460,6 +460,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 - hole-5: [One user could take every table or every load](hole-5-one-user-takes-every-table-or-load.md)
 - hole-30: [Deletes could fill a small disk](hole-30-deletes-past-the-share.md)
+- hang-1720: [A late look let jobs take a node past its budget](hang-1720-a-late-look-let-jobs-pass-the-budget.md)
 - hang-1: [Refused saves blocked every load](hang-1-refused-saves-block-every-load.md)
 - hang-4: [Long bodies hung the analysis, or overflowed a decoder](hang-4-long-bodies.md)
 - hang-6: [A load of many parts froze every node, or used up its mappings](hang-6-loads-of-many-parts.md)

@@ -11,8 +11,6 @@ namespace {
 
 // A process fills about ten megabytes of new memory in this time.
 constexpr Duration kCheckInterval = 10ms;
-constexpr Duration kLeastInterval = 1ms;
-constexpr double kLooksBeforeFull = 6;
 // A driver gets this long to say which variable is too large.
 constexpr Duration kTimeToExplain = 3s;
 // For idle processes, and for a node that runs no job.
@@ -87,25 +85,16 @@ Error MemoryWatch::crowded_out() const {
 Task<> MemoryWatch::watch() {
   while (true) {
     if (is_quiet()) co_await within(kIdleInterval, job_came_.wait());
-    const Duration usual = env_.memory().is_tight() ? kCheckInterval / 2 : kCheckInterval;
-    co_await env_.sleep(std::min(usual, time_to_next_look()));
+    co_await env_.sleep(env_.memory().is_tight() ? kCheckInterval / 2 : kCheckInterval);
     if (env_.now() - looked_around_ >= kIdleInterval) {
       looked_around_ = env_.now();
       nursery_.measure_all();
     }
     check_jobs();
     check_node();
+    allow_growth();
     keep_freed_memory(time_to_keep_freed());
   }
-}
-
-// Several processes that fill memory at once can take more in a usual interval than is to spare.
-Duration MemoryWatch::time_to_next_look() const {
-  const MemoryBudget& budget = env_.memory();
-  const auto left = static_cast<double>(budget.limit() - std::min(budget.limit(), budget.used()));
-  if (bytes_per_second_ * to_seconds(kCheckInterval) * kLooksBeforeFull <= left)
-    return kCheckInterval;
-  return std::max(kLeastInterval, from_seconds(left / bytes_per_second_ / kLooksBeforeFull));
 }
 
 // Large writes free memory as fast as they take it. Keeping none makes every free a system call.
@@ -177,13 +166,7 @@ void MemoryWatch::check_node() {
   const MemoryBudget& budget = env_.memory();
   const uint64_t before = budget.used();
   uint64_t used = measure_node();
-  const Duration since = std::max(kLeastInterval, env_.now() - looked_);
-  looked_ = env_.now();
-  const auto grown = static_cast<double>(used - std::min(used, before));
-  bytes_per_second_ = grown / to_seconds(since);
-  const auto coming =
-      static_cast<uint64_t>(bytes_per_second_ * to_seconds(std::max(since, kCheckInterval)));
-  const uint64_t growth = std::min(coming, budget.limit() / 8);
+  const uint64_t growth = std::min(used - std::min(used, before), budget.limit() / 8);
   if (budget.is_tight()) {
     nursery_.measure_all();
     const uint64_t living = measure_node() - nursery_.dying_bytes();
@@ -213,6 +196,14 @@ void MemoryWatch::check_node() {
     staying -= std::min(staying, victim->largest->child_->resident_bytes());
     condemn_largest(*victim, /*is_crowded_out=*/!is_alone);
   }
+}
+
+// Half of the room, as the last allowances still hold between a measurement and this.
+void MemoryWatch::allow_growth() {
+  const MemoryBudget& budget = env_.memory();
+  const uint64_t room = budget.full_bytes() - std::min(budget.full_bytes(), budget.used());
+  // Each allowance lets a process run for a tick, however small it is.
+  if (room > 0 || !nursery_.is_killing()) nursery_.allow_growth(room / 2);
 }
 
 MemoryWatch::Job* MemoryWatch::choose_victim() {

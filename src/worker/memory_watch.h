@@ -6,7 +6,8 @@
 //
 // node_memory_bytes is for everything. When memory is tight, what is idle is freed. When it is
 // full, the youngest large jobs are crowded out: their pieces run again, or they start again later.
-// The oldest goes on, so one always finishes. For the node's thread only.
+// The oldest goes on, so one always finishes. Between two looks, each process keeps to its share of
+// what was left (allowance.h). For the node's thread only.
 #pragma once
 
 #include <list>
@@ -82,13 +83,13 @@ class MemoryWatch {
   Task<> watch();
   Task<> release_when_tight();
   std::chrono::milliseconds time_to_keep_freed() const;
-  Duration time_to_next_look() const;
   bool is_quiet() const;
   void measure(Job& job) const;
   uint64_t measure_node();
   bool is_large(const Job& job) const;
   void check_jobs();
   void check_node();
+  void allow_growth();
   // Null if nothing can help.
   Job* choose_victim();
   void condemn_largest(Job& job, bool is_crowded_out) const;
@@ -101,8 +102,6 @@ class MemoryWatch {
   uint64_t own_bytes_ = 0;
   std::map<exchange::SpaceId, Job> jobs_;
   Signal job_came_;
-  Time looked_;
-  double bytes_per_second_ = 0;  // By which use rose until then.
   Time looked_around_;
   Time large_job_seen_;
   TaskGroup tasks_{Priority::kUrgent};

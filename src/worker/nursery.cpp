@@ -16,6 +16,7 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "worker/allowance.h"
 #include "worker/heap.h"
 #include "worker/page_file.h"
 #include "worker/watchdog.h"
@@ -28,6 +29,10 @@ constexpr Duration kExitWait = 2s;
 constexpr Duration kResetWait = 500ms;
 // The node holds a message as it came, decoded, and once more while it passes it on.
 constexpr uint64_t kMemoryPerMessageByte = 6;
+// Short jobs and pieces go on, however full the node is.
+constexpr uint64_t kLeastAllowance = 1 << 20;
+// Any number of children may be born with their zygote's allowance, so it is at most this part.
+constexpr uint64_t kMemoryPerInheritedByte = 64;
 
 // The zygote inherits nothing but its pipe and the node's standard error.
 pid_t spawn_zygote(const Descriptor& pipe, const Interpreter& interpreter, bool portable_math) {
@@ -140,6 +145,19 @@ void Nursery::measure_all() {
   }
 }
 
+void Nursery::allow_growth(uint64_t bytes) {
+  ++looks_;
+  const uint64_t each = std::max(kLeastAllowance, bytes / std::max<size_t>(children_.size(), 1));
+  for (const auto& [id, child] : children_) {
+    if (child->born_ && !child->ended() && !child->is_killed_)
+      worker::allow_growth(child->born_->pid, each, looks_);
+  }
+  const uint64_t inherited = std::min(each, env_.memory().limit() / kMemoryPerInheritedByte);
+  for (const auto& [interpreter, zygote] : zygotes_) {
+    if (zygote.pid != 0) worker::allow_growth(zygote.pid, inherited, looks_);
+  }
+}
+
 // A page that a child still shares with the zygote is counted twice, as it may be copied unseen.
 uint64_t Nursery::resident_bytes() const {
   uint64_t bytes = dying_bytes();
@@ -160,6 +178,12 @@ uint64_t Nursery::dying_bytes() const {
     }
   }
   return sum;
+}
+
+bool Nursery::is_killing() const {
+  return dying_bytes() > 0 || std::ranges::any_of(children_, [](const auto& entry) {
+           return entry.second->is_killed_ && !entry.second->ended();
+         });
 }
 
 void Nursery::Child::set_paused(bool is_paused) {
@@ -211,6 +235,7 @@ void Nursery::set_background_user(std::string user) {
 
 void Nursery::Child::kill(int signal) {
   if (ended()) return;
+  if (signal == SIGKILL) is_killed_ = true;
   zygote_.orders.push_back({encode(ToZygote(Kill{id_, signal}))});
   zygote_.ordered.notify();
 }
@@ -307,6 +332,8 @@ std::unique_ptr<Nursery::Child> Nursery::fork(Role role, const Interpreter& inte
   order.descriptors.emplace_back(errors[1]);
   if (pages.bytes > 0) order.descriptors.push_back(std::move(pages.file));
   zygote.ordered.notify();
+  // Or any number could be forked between two looks, with the node seeming no fuller.
+  if (!interpreter.has_packages) env_.memory().note_use(env_.memory().used() + zygote.bytes);
   auto child = std::make_unique<Child>(*this, interpreter, last_child_, std::move(ours),
                                        Descriptor(errors[0]));
   child->page_bytes_ = pages.bytes;

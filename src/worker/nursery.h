@@ -88,6 +88,7 @@ class Nursery {
     uint64_t resident_bytes_ = 0;
     uint64_t uncopied_bytes_ = 0;  // The part of that which is surely still its zygote's.
     bool is_paused_ = false;
+    bool is_killed_ = false;
     std::string user_;
     bool in_background_ = false;
     uint64_t page_bytes_ = 0;
@@ -110,10 +111,14 @@ class Nursery {
   // had no child for a while, or have none while memory is short.
   void retire_zygotes(const std::function<bool(const Interpreter&)>& is_current);
   void measure_all();
+  // Shares `bytes` among the children, as their allowances (allowance.h) until the next call.
+  void allow_growth(uint64_t bytes);
   // Of the zygotes and all their children, as last measured.
   uint64_t resident_bytes() const;
   // The part of that which is in children that have been destroyed, but have yet to end.
   uint64_t dying_bytes() const;
+  // Some child is about to end, and to give its memory back.
+  bool is_killing() const;
 
  private:
   struct Order {
@@ -143,6 +148,7 @@ class Nursery {
   Env& env_;
   const WorkerSettings& settings_;
   uint64_t last_child_ = 0;
+  uint64_t looks_ = 0;
   std::string background_user_;
   bool can_share_ = supports_checkpoints();
   std::string last_user_;

@@ -21,6 +21,7 @@
 #include "driver/guard/traces.h"
 #include "frontend/memory_alarm.h"
 #include "io/paging.h"
+#include "worker/allowance.h"
 #include "worker/checkpoint.h"
 #include "worker/children.h"
 #include "worker/heap.h"
@@ -160,6 +161,7 @@ class Zygote {
     const bool is_worker = order.role == Role::kWorker;
     try {
       if (is_worker) start_watchdog();
+      keep_to_allowance(order.role);
       sandbox_->enter({.bytes = order.memory_bytes + kAddressSlack, .maps_data = is_worker},
                       order.is_shared);
       // The sandbox's own descriptor goes last; the others may be other jobs' pipes.
@@ -174,7 +176,12 @@ class Zygote {
     Result<AtCheckpoint> reached = capture(take_checkpoint);
     if (!reached.ok()) die(kExitNoCheckpoint, reached.error().what());
     keep_freed_memory();
-    reached->nonce == 0 ? confine(order) : expect_warm_files();
+    if (reached->nonce == 0) {
+      confine(order);
+    } else {
+      expect_warm_files();
+      count_growth_from_now(order.role);
+    }
     node.send_now(encode(*reached));
   }
 

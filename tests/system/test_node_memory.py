@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import re
+import signal
 import struct
 import threading
 from collections import defaultdict
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from ledgers import probe, transport_to
-from local_cluster import children, wait_until
+from local_cluster import children, name_and_state, wait_until
 
 import chunkwise
 from chunkwise.transport import Request
@@ -90,6 +91,38 @@ def test_jobs_that_fit_only_one_at_a_time_all_finish(cluster, job):
         runs = [table.submit(job, {"mib": 200}) for _ in range(6)]
         assert table.run(total) == 1
         assert [run.result() for run in runs] == [expected] * 6
+
+
+def hoards_after_a_while(rows, mib):
+    """It has no loop, so it needs nothing of its node."""
+    modulus = 10**2500 + mib
+    pow(3, modulus, modulus)  # About a second.
+    block = b"x" * (mib << 20)
+    pow(3, modulus, modulus)
+    return len(block)
+
+
+@pytest.mark.parametrize("late", ["node", "zygote"])
+def test_the_budget_holds_however_late_the_node_looks_or_kills(start_cluster, late):
+    cluster = start_cluster(1, workers=4, node_memory_bytes=f"{BUDGET_MIB}M")
+    table = numbers_in(cluster, 2)
+    node = cluster.nodes[0]["pid"]
+
+    def busy_drivers():
+        return [name_and_state(pid) for pid in family(node)].count(("cw-driver", "R"))
+
+    assert table.run(total) == 1
+    idle = cluster.job_seconds(0)
+    with staying_within_budget(cluster):
+        runs = [table.submit(hoards_after_a_while, {"mib": 200}) for _ in range(3)]
+        wait_until(lambda: cluster.job_seconds(0) > idle + 0.6)
+        pid = node if late == "node" else children(node)[0]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda: busy_drivers() == 0)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        assert [run.result() for run in runs] == [200 << 20] * 3
 
 
 def test_a_job_that_can_never_fit_is_told_so_at_its_first_start(cluster):
