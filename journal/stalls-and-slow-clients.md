@@ -69,3 +69,11 @@ the slow uploads, a write of 200 KB took 0.01 s. The JSON parameters took 0.08 s
 A `presplit` into 10,000 ranges on four nodes takes 60 to 74 ms, in `Layout` and `ReplicaHost::reconcile`, which goes over all of a
 node's ranges. With that many, later epochs take 30 to 50 ms as well. It needs to become incremental. The test of ten thousand chunks has a limit of its own for that reason.
 A burst of `get`s of records far over 1 MiB can pass the memory budget, as each reserves only that much beforehand.
+
+## Three teardowns at 56 to 60 ms
+
+The check had failed once each for the shared cluster, after `test_word_parameters.py`, and after `test_the_latest_of_many_rounds_comes_first`. A preloaded timer took the stacks of every turn over 4 ms, at a load of over 100.
+
+- In the last, each node described its 1,200 shares for the web page in one turn, of 15 to 27 ms. It now lets others in every 2 ms.
+- In `test_word_parameters.py` no node had a turn of over 6 ms. Its cluster is the shared one, whose figure is the longest since it started, so any earlier test of that process may have caused it.
+- A wrong guess: a starting node reads the whole standard library, which takes 14 to 19 ms. But that is before its loop runs, and is not counted.

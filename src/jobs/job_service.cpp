@@ -54,7 +54,7 @@ Task<> fill(Page& page, jobs::Reader& reader, const Schema& schema, PageRequest 
 std::string describe_last_round(const JobProgress& progress, const jobs::Traces& traces) {
   if (progress.rounds < 2 || !progress.job) return "";
   Costs costs;
-  for (const jobs::ShareTrace* share : traces.of(progress.job)) {
+  for (const auto& share : traces.of(progress.job)) {
     if (share->round == progress.rounds) costs.add(share->costs);
   }
   return fmt::format(". The job ran over {} rounds; in the last, {}", progress.rounds,

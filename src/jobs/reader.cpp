@@ -253,7 +253,7 @@ LastLoop Reader::last_loop() const {
 
 Costs Reader::with_open_round(Costs costs) const {
   if (!point_.progress->job) return costs;  // Its shares cannot be told from others without an id.
-  for (const ShareTrace* share : context_.traces.of(point_.progress->job)) {
+  for (const auto& share : context_.traces.of(point_.progress->job)) {
     if (share->round > last_ended_round_) costs.add(share->costs);
   }
   return costs;

@@ -40,10 +40,10 @@ std::shared_ptr<ShareTrace> Traces::begin(const Order& order, std::span<const Lo
   return shares_.emplace_back(std::move(share));
 }
 
-std::vector<const ShareTrace*> Traces::of(JobId job) const {
-  std::vector<const ShareTrace*> found;
+std::vector<std::shared_ptr<const ShareTrace>> Traces::of(JobId job) const {
+  std::vector<std::shared_ptr<const ShareTrace>> found;
   for (const auto& share : shares_) {
-    if (share->job == job) found.push_back(share.get());
+    if (share->job == job) found.push_back(share);
   }
   return found;
 }

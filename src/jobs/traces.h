@@ -51,7 +51,7 @@ class Traces {
  public:
   // Forgets the oldest share when there are too many.
   std::shared_ptr<ShareTrace> begin(const Order& order, std::span<const LocalPart> parts);
-  std::vector<const ShareTrace*> of(JobId job) const;
+  std::vector<std::shared_ptr<const ShareTrace>> of(JobId job) const;
   uint64_t shares_begun() const { return begun_; }
 
  private:

@@ -16,6 +16,7 @@ constexpr Duration kDiskPatience = 500ms;
 // Over the whole cluster, so that a page gets about as much from 1,000 nodes as from 50.
 constexpr size_t kPiecesShown = 6000;
 constexpr size_t kLeastPiecesShown = 4;
+constexpr Duration kLongestTurn = 2ms;
 
 uint64_t resident_bytes() {
   uint64_t mapped_pages = 0;
@@ -90,15 +91,21 @@ Json describe_moment(std::optional<Time> moment, Time now) {
   return absl::ToDoubleSeconds(absl::Now() - absl::UnixEpoch()) - to_seconds(now - *moment);
 }
 
-std::vector<Finding> find_shares(ApiContext& context, const Inquiry& inquiry) {
+// A job may have thousands, at 20 microseconds each, so others get turns in between.
+Task<std::vector<Finding>> find_shares(ApiContext& context, Inquiry inquiry) {
   const ClusterView& view = context.store.view();
   const auto shares = context.jobs.traces().of(inquiry.job);
+  Time turn_began = context.env.now();
   const size_t everywhere = std::max<size_t>(1, view.layout().nodes().size() * shares.size());
   const size_t most = std::max(kLeastPiecesShown, kPiecesShown / everywhere);
   std::vector<Finding> found;
   found.reserve(shares.size());
-  for (const jobs::ShareTrace* share : shares) {
+  for (const auto& share : shares) {
     if (inquiry.round != 0 && share->round > inquiry.round) continue;
+    if (context.env.now() - turn_began > kLongestTurn) {
+      co_await context.env.yield();
+      turn_began = context.env.now();
+    }
     Json json = describe_share(view, *share, most);
     json["arrived"] = describe_moment(share->arrived, context.env.now());
     json["started"] = describe_moment(share->started, context.env.now());
@@ -106,12 +113,12 @@ std::vector<Finding> find_shares(ApiContext& context, const Inquiry& inquiry) {
     if (share->round == shares.back()->round) json["lines"] = describe_costly_lines(share->costs);
     found.push_back({static_cast<int64_t>(share->round), to_text(json)});
   }
-  return found;
+  co_return found;
 }
 
 std::vector<Finding> find_progress(ApiContext& context, const Inquiry& inquiry) {
   std::vector<Finding> found;
-  for (const jobs::ShareTrace* share : context.jobs.traces().of(inquiry.job)) {
+  for (const auto& share : context.jobs.traces().of(inquiry.job)) {
     if (share->round != inquiry.round) continue;
     found.push_back({0, to_text(Json::array({share->cost, share->cost_done, share->records}))});
   }
@@ -185,7 +192,7 @@ Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
     case Topic::kUsage:
       co_return find_usage(context, inquiry);
     case Topic::kShares:
-      co_return find_shares(context, inquiry);
+      co_return co_await find_shares(context, std::move(inquiry));
   }
   throw Error(ErrorCode::kInvalidInput, "this version does not know the question");
 }

@@ -233,7 +233,7 @@ Task<std::string> wait_until_cut_off(ApiContext& context, const JobEntry& job) {
   const JobProgress& progress = *job.progress;
   const auto steps = [&] {
     uint64_t pieces = 0;
-    for (const jobs::ShareTrace* share : context.jobs.traces().of(progress.job)) {
+    for (const auto& share : context.jobs.traces().of(progress.job)) {
       pieces += share->piece_count;
     }
     return std::tuple(progress.rounds, progress.paged_records, pieces);
