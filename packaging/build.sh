@@ -18,7 +18,7 @@ lay_out() {
   install -D -t "$1/bin" "$work"/bin/*
   mkdir -p "$2" "$3"
   cp -r "$work/python/chunkwise" "$2"
-  cp -r README.md CHANGELOG.md LICENSE docs "$3"
+  cp -r README.md CHANGELOG.md LICENSE docs journal "$3"
 }
 
 make_wheel() {

@@ -155,7 +155,7 @@ void print_status(const Target& target, bool as_json) {
     fmt::print("No majority: {}.\n", text_of(range));
   }
   for (const Json& node : status["nodes"]) {
-    if (node["draining"] == false || node["ranges"] != 0) continue;
+    if (node["draining"] == false || node["ranges"] != 0 || node["up"] == false) continue;
     fmt::print(
         "{} has no ranges left. It leaves once its jobs have ended and their results have been "
         "picked up; `chunkwise jobs` lists them, and `chunkwise cancel` ends one.\n",

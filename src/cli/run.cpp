@@ -90,13 +90,38 @@ void print_receipt(const Json& receipt) {
   }
 }
 
-// Takes a job's response apart as it arrives: lines of progress, parts of the value, and the
-// report.
+// Shows each line that a job prints once, however many attempts send it.
+class Printed {
+ public:
+  explicit Printed(const RunOptions& options) : file_(options.as_json ? stderr : stdout) {}
+
+  // `text` is from the job's start.
+  void show(std::string_view text, bool is_all) {
+    if (!is_all && shown_.starts_with(text)) return;
+    if (!text.starts_with(shown_)) {
+      fmt::print(file_, "[the job started again, and those lines do not count]\n");
+      shown_.clear();
+    }
+    fmt::print(file_, "{}", text.substr(shown_.size()));
+    std::ignore = std::fflush(file_);
+    shown_ = text;
+  }
+
+ private:
+  std::FILE* file_;
+  std::string shown_;
+};
+
+// Takes a job's response apart as it arrives: lines of progress and of output, parts of the value,
+// and the report.
 class ResponseReader {
  public:
+  explicit ResponseReader(Printed& printed) : printed_(printed) {}
+
   void read(std::string_view body) {
     if (body.empty()) {  // Each attempt starts so.
       value.clear();
+      output_.clear();
       read_ = 0;
     }
     while (read_ < body.size() && read_line(body.substr(read_))) {
@@ -124,10 +149,18 @@ class ResponseReader {
 
   bool read_line(std::string_view rest) {
     const size_t start = rest.find_first_not_of(' ');
-    if (start == rest.npos || !rest.substr(start).starts_with("{\"progress\":")) return false;
+    if (start == rest.npos) return false;
+    const bool is_output = rest.substr(start).starts_with("{\"output\":");
+    if (!is_output && !rest.substr(start).starts_with("{\"progress\":")) return false;
     const size_t end = rest.find('\n');
     if (end == rest.npos) return false;
     const Json line = Json::parse(rest.substr(0, end));
+    if (is_output) {
+      bar_.clear();
+      printed_.show(output_ += line["output"].get<std::string>(), /*is_all=*/false);
+      read_ += end + 1;
+      return true;
+    }
     const size_t size = line.contains("part") ? line["part"]["bytes"].get<size_t>() : 0;
     if (rest.size() - end - 1 < size) return false;
     if (line.contains("part") && line["part"]["first"] == true) value.clear();
@@ -139,6 +172,8 @@ class ResponseReader {
     return true;
   }
 
+  Printed& printed_;
+  std::string output_;
   size_t read_ = 0;
   ProgressLine bar_;
 };
@@ -158,8 +193,9 @@ HttpResponse send(ApiClient& client, const std::string& method, const std::strin
 }
 
 bool follow(ApiClient& client, const std::string& method, const std::string& path,
-            const Bytes& request, const RunOptions& options, bool picks_up_save = false) {
-  ResponseReader reader;
+            const Bytes& request, const RunOptions& options, Printed printed,
+            bool picks_up_save = false) {
+  ResponseReader reader(printed);
   client.watch_bodies([&](std::string_view body) {
     reader.read(body);
     // Only another attempt of the same call can finish a save that may have been made.
@@ -178,10 +214,10 @@ bool follow(ApiClient& client, const std::string& method, const std::string& pat
   const Json report = Json::parse(line);
   if (method == "POST" && was_given_up(report, ErrorCode::kUnavailable, options) &&
       client.move_on()) {
-    return follow(client, method, path, request, options);
+    return follow(client, method, path, request, options, std::move(printed));
   }
 
-  fmt::print(options.as_json ? stderr : stdout, "{}", report.value("printed", ""));
+  printed.show(report.value("printed", ""), /*is_all=*/!report.contains("error"));
   if (options.show_receipt && report.contains("receipt")) {
     if (options.as_json) {
       fmt::print(stderr, "{}\n", to_text(report["receipt"]));
@@ -209,8 +245,11 @@ bool follow(ApiClient& client, const std::string& method, const std::string& pat
 bool run_job(const Target& target, const RunOptions& options) {
   const Json request = make_request(options);
   const auto client = target.connect();
-  if (!options.detach)
-    return follow(*client, "POST", make_target(options), to_text(request), options);
+  if (!options.detach) {
+    client->add_header("chunkwise-output", "true");
+    return follow(*client, "POST", make_target(options), to_text(request), options,
+                  Printed(options));
+  }
   const HttpResponse job = send(*client, "POST", make_target(options), to_text(request), options);
   fmt::print("{}\n", text_of(Json::parse(job.body)["id"]));
   return true;
@@ -225,9 +264,10 @@ bool pick_up_job(const Target& target, const std::string& id, bool show_receipt)
     throw Error(ErrorCode::kInvalidInput,
                 "job {0} came from Python; pick it up with db.job(\"{0}\")", id);
   }
-  return follow(
-      *client, "GET", fmt::format("{}/result?progress={}", path, ProgressLine::is_watched()), "",
-      {.as_json = format == "json", .show_receipt = show_receipt}, job.value("saves", false));
+  const RunOptions options{.as_json = format == "json", .show_receipt = show_receipt};
+  return follow(*client, "GET",
+                fmt::format("{}/result?progress={}", path, ProgressLine::is_watched()), "", options,
+                Printed(options), job.value("saves", false));
 }
 
 }  // namespace chunkwise

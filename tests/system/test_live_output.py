@@ -1,11 +1,14 @@
 """What a job prints and logs arrives while it runs, and after its timeout."""
 
 import contextlib
+import inspect
 import io
 import logging
+import subprocess
 import threading
 
 import pytest
+from local_cluster import find_program
 
 import chunkwise
 from chunkwise.packing.support.messages import LOG_MARK
@@ -33,6 +36,22 @@ def test_lines_arrive_while_the_job_runs(numbers, caplog):
         job.result()
     assert screen.getvalue() == "before the table\nafter it\n"
     assert caplog.messages == [f"{len(numbers)} rows"]
+
+
+def test_the_command_shows_lines_while_the_job_runs(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    db = cluster.connect()
+    db.create_table("t", {"id": "int"}, "id").write([{"id": 1}])
+    (tmp_path / "jobs.py").write_text(f"import logging\n{inspect.getsource(endless)}")
+    line = [find_program(), "run", f"{tmp_path}/jobs.py:endless", "--table", "t"]
+    line += ["--dir", cluster.folder, "--timeout", "120"]
+    with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as run:
+        shown = [run.stdout.readline() for _ in range(3)]
+        (job,) = db.jobs()
+        cluster.command("cancel", job["id"])
+        rest, complaint = run.communicate()
+    assert shown == ["before the table\n", "1 rows\n", "after it\n"]
+    assert rest == "" and "cancel" in complaint
 
 
 def test_lines_arrive_after_a_timeout(numbers, capsys):

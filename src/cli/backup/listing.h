@@ -1,4 +1,4 @@
-// What one backup holds. docs/operations/backup.md has the formats. Plain values.
+// What one backup holds. docs/formats.md has the formats. Plain values.
 #pragma once
 
 #include "server/backup/layer.h"

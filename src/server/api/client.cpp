@@ -93,12 +93,11 @@ std::optional<Json> ApiClient::health() {
 
 HttpRequest ApiClient::make_request(std::string method, std::string target, Bytes body,
                                     std::string_view type) const {
-  return {{{{"host", "chunkwise"},
-            {"authorization", "Bearer " + credentials_.token},
-            {"content-type", std::string(type)}},
-           std::move(body)},
-          std::move(method),
-          std::move(target)};
+  auto headers = headers_;
+  headers.insert({{"host", "chunkwise"},
+                  {"authorization", "Bearer " + credentials_.token},
+                  {"content-type", std::string(type)}});
+  return {{std::move(headers), std::move(body)}, std::move(method), std::move(target)};
 }
 
 Result<HttpResponse> ApiClient::try_once(const HttpRequest& request, Duration silence) {

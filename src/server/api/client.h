@@ -33,6 +33,9 @@ class ApiClient {
   // For every later response. Each attempt starts with an empty body, and fails if `watch` throws.
   void watch_bodies(BodyWatcher watch) { watch_ = std::move(watch); }
 
+  // For every later request.
+  void add_header(const std::string& name, std::string value) { headers_[name] = std::move(value); }
+
   // What the first node says of its health, if it has joined the cluster. It asks only once.
   std::optional<Json> health();
 
@@ -64,6 +67,7 @@ class ApiClient {
   ClientCredentials credentials_;
   Duration patience_;
   BodyWatcher watch_;
+  decltype(HttpRequest::headers) headers_;
   uint64_t writer_ = secure_random_number() | 1;
   uint64_t sequence_ = 0;
   size_t current_ = 0;
