@@ -779,6 +779,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 ## Other causes
 
+- bug-1721: [The balancer threw on a copy to a node that had left](bug-1721-a-copy-to-a-node-that-had-left.md)
 - wrong-1340: [An inline `pairwise` took its first item too early](wrong-1340-pairwise-took-an-item-too-early.md)
 - wrong-1580: [A `Counter` whose method was replaced after its loop had only its leaders](wrong-1580-a-counter-patched-after-its-loop.md)
 - wrong-1680: [An entry did not get an attribute that its class has a default for](wrong-1680-an-attribute-stayed-with-its-class.md)

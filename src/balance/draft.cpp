@@ -157,8 +157,11 @@ void Draft::add_table(const TableInfo& info, const std::map<RangeId, const Actio
     drafted.busy = condition.resting;
     if (auto action = running.find(range->id); action != running.end()) {
       drafted.busy = true;
-      if (action->second->range.id == range->id) {
-        drafted.holders = holders_after(drafted.holders, *action->second);
+      // An action may outlast the node that it copies to, and is then bound to fail.
+      Nodes after = holders_after(drafted.holders, *action->second);
+      const auto is_member = [&](NodeId node) { return layout_.node(node) != nullptr; };
+      if (action->second->range.id == range->id && std::ranges::all_of(after, is_member)) {
+        drafted.holders = std::move(after);
       }
     }
     table.bytes += static_cast<double>(condition.bytes.value_or(0));

@@ -126,6 +126,14 @@ TEST(Plan, MovesNothingForAFewKilobytesAndKeepsToItsBudget) {
   EXPECT_EQ(copies_to_new_node(), 7);
 }
 
+TEST(Plan, ACopyToANodeThatHasLeftIsNotCountedOn) {
+  World world(3);
+  const Range& range = *world.layout.ranges_in(world.create(kMiB)).front();
+  const Action copy{.range = {range.id, range.version},
+                    .swaps = {{.removed = range.nodes().front(), .added = NodeId{4}}}};
+  EXPECT_THAT(plan(world.layout, world.survey(), {&copy, 1}, world.settings), IsEmpty());
+}
+
 TEST(Plan, ManySmallTablesAreEvenInTotal) {
   World world(3);
   for (int i = 0; i < 60; ++i) {
