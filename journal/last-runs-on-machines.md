@@ -6,3 +6,47 @@ A lost zone, its return and slow nodes have run only in the simulator and on one
 Do writes and jobs go on through those faults on real machines, with right answers? About a hundred machines have several cells and can show that, early enough to mend it. That run uses `batch7`.
 
 Then, on the final code and as many machines as can be had: what are the rate and the interactive p99 of the held-back `batch8`, against 50 a second and 2 s?
+
+## On 96 machines, with faults
+
+It ran dcc6d2c3 on 96 virtual machines of one core in three zones: 120 million records, 24,000 more a second, 300 users, 40 jobs in flight, TLS and default settings. The plan was `score.toml` with all 60 jobs of `batch7`, which had been tuned to, on 20 million records.
+Each figure is one phase. It cost 23 core-hours.
+
+| phase | jobs a second | interactive p50 / p99, s | writes' p50 / p99, ms | worst write, s |
+|---|--:|--:|--:|--:|
+| everyday, three times | 22.8, 17.8, 15.3 | 0.8 to 1.1 / 13, and twice none, as over 1% timed out | 19 / 85 to 107 | |
+| 10 arrivals a second | | 0.30 / 8.4 | 17 / 55 | |
+| a node is killed, paused, slow | 17, 18, 13 | | | 0.24, 0.74, 0.24 |
+| a relay is | 15, 17, 15 | | | 0.16, 0.65, 0.13 |
+| the leader is | 15, 15, 14 | | | 0.84, 0.62, **2.7** |
+| a zone is lost for 30 s | 9.6 | 1.8 / 28 | 23 / 200 | 0.50 |
+| and is back | 13.0 | 1.6 / 20 | 21 / 843 | |
+
+A slow node ran for 5 ms in every 40. All ranges had three copies 15 s after the zone was back. So **writes go on through a zone's loss and return** at this size, and only a slow leader misses the target of 2 s.
+No write of 17,712 failed. Jobs' worst waits say nothing about the faults, since some time out in every phase.
+
+The history checker ran beside all the faults, on a table of its own with one range. It found no violation in 2,014 acknowledged batches, 2,599 reads and 1,036 jobs. The timed answers were not checked.
+
+66 of 5,677 jobs failed: 46 runs of `model_auc`, 9 each of `round_trips` and `central_accounts`, and 2 of `common_point_of_purchase`. Three passed `job_memory_bytes`, and the rest took over 30 s.
+
+### The tail is now work that one process does alone
+
+I then ran each job alone on the same cluster. Half of them took 0.21 s or less. These did not:
+
+| job | its share of the mix | alone, s | why |
+|---|--:|--:|---|
+| `model_auc` | 0.7% | over 8 | it bisects one large sorted list for each item of another, so the first comes to the driver |
+| `category_outliers` | 1.9% | 5.6 | a running variance for each category: 114 pieces hand the state on, one after another |
+| `common_point_of_purchase` | 0.5% | 3.8 | 337 ns a record |
+| `cross_border_corridors` | 1.4% | 2.5 | the pieces take 12 ns a record, and send the driver 57 MB of sums, on which it works for 1.7 s |
+| `typical_ticket` | 0.9% | 1.5 | two medians for each country, in 52 steps |
+
+Under load each takes two to eight times as long. Together they are over 5% of the runs, so they are the p99. **On 16 cores and 20 million records none of them stood out,** as this work grows with the table and not with a node's share of it.
+A set of jobs that is tuned on one machine is therefore not tuned for many.
+
+`category_outliers` follows the [cost model's limit](lanes-without-queues.md), which turns to a shuffle at about 230 million records. That limit weighs the mean wait, and the p99 would want it lower. I left it: by its own prices a shuffle of this one job would add a fifth to the cluster's load.
+
+### The hot range, once more
+
+[Before](a-team-on-many-machines.md), I blamed the remaking of deltas for the holders of the hot account's last range. I gave three one-core nodes that range's 6,200 records a second, beside `batch7`. The rate fell from 25 jobs a second to 16 at once, and to 11.5 after two minutes, when the table had grown by a fifth.
+The profile was flat. The delta's writer had no function above 0.6% of the time, and the nodes' own threads had 30% in all. So that guess was wrong, or is no longer right, and I changed nothing.
