@@ -235,8 +235,7 @@ void finish_upgrade(const Target& target) {
 void trust_disks(const Target& target) {
   const Json log = target.connect()->post("/v1/trust-disks", Json::object());
   for (const Json& member : log["members"]) {
-    fmt::print("{}: {}, at epoch {}\n", text_of(member["address"]), text_of(member["standing"]),
-               text_of(member["epoch"]));
+    fmt::print("{}: {}\n", text_of(member["address"]), text_of(member["standing"]));
   }
 }
 
