@@ -6,7 +6,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 
-# Each folder includes only from folders before it, apart from tools/upward_includes.txt.
+# Each folder includes only from folders before it.
 set(CHUNKWISE_FOLDERS
     base rows io log storage catalog cluster ingest balance
     program runtime cpython machine codegen analysis transform plan frontend pass collections driver
@@ -14,9 +14,6 @@ set(CHUNKWISE_FOLDERS
 foreach(folder IN LISTS CHUNKWISE_FOLDERS)
   add_subdirectory(src/${folder})
 endforeach()
-
-# What those upward includes need from the linker.
-target_link_libraries(cw_frontend INTERFACE $<LINK_ONLY:cw_driver>)
 
 file(GLOB extra_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt)
 foreach(list IN LISTS extra_lists)

@@ -117,7 +117,7 @@ A named tuple counts as a tuple, unless its class has its own `__lt__` or `__eq_
 Otherwise the list is filled and CPython sorts it, or raises.
 
 **Rearranged copies.** CPython's `reversed` and `zip` see changes to their lists. If one changes during the loop, the job
-[starts again](../docs/internals/frontend.md) and fills it (`collections/demands/by_position.h`).
+[starts again](../docs/internals/frontend.md) and fills it (`frontend/demands/by_position.h`).
 
 **A few large values.** A dict such as `seen[t.channel].add(t.account)` stays in the driver, and each large value is a stand-in
 ([groups](../docs/internals/regrouping.md)). So does a dict of such dicts. The values are reached by key, or by a loop over `items()` or

@@ -47,7 +47,7 @@ A set of a family that is needed whole costs a round over all the family's rows.
 
 ### Sets that are only measured
 
-An operator on held sets gives a **formula**, and makes no set (`collections/demands/set_formula.h`). Its `len` comes from a **census**, which counts members by the sets that they are in. One census answers every formula
+An operator on held sets gives a **formula**, and makes no set (`frontend/demands/set_formula.h`). Its `len` comes from a **census**, which counts members by the sets that they are in. One census answers every formula
 over its sets. Any other use evaluates the formula, on its operands as they were.
 
 | sets | a census takes |

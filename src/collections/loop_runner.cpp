@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include "base/probe.h"
-#include "collections/demands/set_algebra.h"
 #include "collections/held/held_loop.h"
 #include "collections/held/solo.h"
 #include "collections/lazy/any_order.h"
@@ -12,6 +11,7 @@
 #include "collections/lazy/semi_join.h"
 #include "collections/lazy/sweep.h"
 #include "collections/plan_cache.h"
+#include "frontend/demands/set_algebra.h"
 #include "frontend/hooks/nest_review.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"

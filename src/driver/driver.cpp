@@ -5,8 +5,6 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
-#include "collections/demands/set_algebra.h"
-#include "collections/held/held_collection.h"
 #include "collections/held/held_remote.h"
 #include "collections/held/item_pass.h"
 #include "collections/plan_cache.h"
@@ -22,6 +20,7 @@
 #include "driver/second_tables.h"
 #include "driver/support.h"
 #include "driver/table_stream.h"
+#include "frontend/demands/set_algebra.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
@@ -31,6 +30,7 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "pass/consumer.h"
+#include "pass/held_collection.h"
 
 namespace chunkwise {
 namespace {
@@ -269,7 +269,7 @@ void prepare_driver() {
 }
 
 void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes) {
-  HeldRemote::driver_memory = std::max(memory_bytes, page_bytes);
+  Holding::driver_memory = std::max(memory_bytes, page_bytes);
   HeldRemote::always_sent_bytes = page_bytes > 0 ? memory_bytes : 0;
   constexpr uint64_t kBytesOfEntry = 2048;
   Holding::threshold = entries;

@@ -24,6 +24,7 @@
 #include "driver/support.h"
 #include "driver/words/parameters.h"
 #include "frontend/classes.h"
+#include "frontend/client.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/hooks/versioned_sum.h"
@@ -83,7 +84,7 @@ JobWorld::JobWorld(const JobRequest& request)
 
 JobWorld::~JobWorld() {
   running_world = nullptr;
-  set_printed_output({});
+  printed_output = nullptr;
   on_new_character = OnNewCharacter::kGoOn;
   forget_twins();
   note_sent_dicts({});

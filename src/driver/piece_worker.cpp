@@ -10,7 +10,7 @@
 #include "cpython/package_calls.h"
 #include "cpython/python_engine.h"
 #include "driver/guard/client_python.h"
-#include "driver/guard/new_characters.h"
+#include "frontend/client.h"
 #include "frontend/scoped.h"
 #include "runtime/piece_runner.h"
 
@@ -107,7 +107,7 @@ class LoadedProgram {
  private:
   const Bytes bytes_;
   const Program program_;
-  const uint32_t client_minor_ = followed_client().minor;
+  const uint32_t client_minor_ = followed_client.minor;
   Bytes argument_bytes_;
   RoundArguments arguments_;
   bool is_large_ = false;

@@ -164,12 +164,12 @@ Support::Support(const JobRequest& request, py::object module) : module_(std::mo
   names["watch_modules"] = watch;
   static const py::handle dispute =
       py::cpp_function([](bool ipv4, bool ipv6, bool networks) {
-        const ClientPython before = followed_client();
+        const ClientPython before = followed_client;
         follow_client({before.minor, ipv4, ipv6, networks, before.later_changes});
       }).release();
   names["dispute_addresses"] = dispute;
   static const py::handle follow = py::cpp_function([](const std::string& change) {
-                                     ClientPython client = followed_client();
+                                     ClientPython client = followed_client;
                                      client.later_changes.push_back(change);
                                      follow_client(client);
                                    }).release();

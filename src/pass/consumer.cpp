@@ -9,7 +9,7 @@
 #include "base/size_cap.h"
 #include "codegen/native_engine.h"
 #include "cpython/python_engine.h"
-#include "driver/guard/new_characters.h"
+#include "frontend/client.h"
 #include "frontend/scoped.h"
 #include "runtime/piece_runner.h"
 

@@ -5,7 +5,7 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
-#include "collections/held/held_remote.h"
+#include "pass/held_collection.h"
 #include "pass/warnings.h"
 
 namespace chunkwise {
@@ -23,7 +23,7 @@ constexpr uint64_t kPageGrowth = 16;
 constexpr size_t kMostPieces = 256;
 
 uint64_t page_bytes() {
-  return std::clamp(HeldRemote::driver_memory / kMemoryPerPageByte,
+  return std::clamp(Holding::driver_memory / kMemoryPerPageByte,
                     Holding::threshold * kPageBytesPerEntry,
                     Holding::threshold * kMostPageBytesPerEntry);
 }

@@ -4,7 +4,7 @@
 #include <functional>
 #include <variant>
 
-#include "collections/held/held_collection.h"
+#include "pass/held_collection.h"
 #include "pass/strategy.h"
 
 namespace chunkwise {

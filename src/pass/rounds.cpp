@@ -8,7 +8,7 @@
 #include "base/probe.h"
 #include "cpython/decimal_context.h"
 #include "cpython/objects.h"
-#include "driver/guard/client_python.h"
+#include "frontend/client.h"
 #include "pass/displaced.h"
 #include "pass/warnings.h"
 
@@ -82,7 +82,7 @@ Rounds::Rounds(const Program& program, const std::vector<Value>& values, Caution
       code_{.program = encode(program), .columns = program.columns()},
       arguments_{.min_summarised = caution >= Caution::kListAddends ? UINT64_MAX : kMinSummarised,
                  .decimal_context = current_decimal_context(),
-                 .client = followed_client()} {
+                 .client = followed_client} {
   // The driver may have run the loop's first records itself.
   const auto& intervals = narrowing.keys.intervals();
   if (caution < Caution::kListAddends && intervals.size() == 1 && !intervals[0].end) {

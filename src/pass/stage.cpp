@@ -5,9 +5,8 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
-#include "collections/held/kinship.h"
-#include "collections/hot/hot_key.h"
 #include "pass/copies.h"
+#include "pass/hot_pass.h"
 #include "pass/relay.h"
 #include "pass/replay.h"
 #include "plan/route/groups.h"
@@ -171,7 +170,9 @@ std::variant<std::vector<GatheredLog>, Misfit> PassStage::run_rounds(Outlets& ou
     outlets.configure(rounds.arguments());
     verdict_ = {};
     const HotPass hot{plan_, rounds, table_, context_, verdict_.why_partly};
-    rounds.split_key = [&](const HotKey& key) { return split_hot_key(hot, key); };
+    rounds.split_key = [&, split = context_.holding.split_hot_key](const HotKey& key) {
+      return split != nullptr ? split(hot, key) : SplitKey();
+    };
     rounds.arguments().is_relayed = is_relayed;
     if (outlets.may_carry_otherwise() || is_relayed) rounds.leg = first_leg();
     try {

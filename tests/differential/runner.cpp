@@ -7,13 +7,13 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/size_cap.h"
-#include "collections/held/held_collection.h"
 #include "collections/plan_cache.h"
 #include "cpython/convert.h"
 #include "cpython/embed.h"
 #include "cpython/scalars.h"
 #include "driver/driver.h"
 #include "frontend/hooks/hooks.h"
+#include "pass/held_collection.h"
 #include "random_link.h"
 
 namespace chunkwise {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "collections/held/entry_reader.h"
+#include "pass/entry_reader.h"
 #include "plan/route/routes.h"
 #include "program/compare.h"
 

@@ -1,8 +1,8 @@
 // Writes the driver's changes to a held collection, as a new table. For the driver's thread only.
 #pragma once
 
-#include "collections/held/held_collection.h"
 #include "frontend/remote/remote.h"
+#include "pass/held_collection.h"
 
 namespace chunkwise {
 

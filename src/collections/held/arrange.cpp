@@ -4,10 +4,10 @@
 
 #include "base/optimisation.h"
 #include "base/size_cap.h"
-#include "collections/demands/look_ahead.h"
-#include "collections/demands/sorting.h"
-#include "collections/held/row_pass.h"
+#include "frontend/demands/look_ahead.h"
+#include "frontend/demands/sorting.h"
 #include "pass/outlets.h"
+#include "pass/row_pass.h"
 #include "program/set_order.h"
 #include "program/sort_key.h"
 #include "runtime/outputs.h"

@@ -2,7 +2,7 @@
 // none of the job's code. For the driver's thread only; each throws the link's errors.
 #pragma once
 
-#include "collections/held/held_collection.h"
+#include "pass/held_collection.h"
 
 namespace chunkwise {
 

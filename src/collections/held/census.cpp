@@ -3,7 +3,7 @@
 #include "analysis/edit.h"
 #include "base/probe.h"
 #include "collections/held/held_remote.h"
-#include "collections/held/row_pass.h"
+#include "pass/row_pass.h"
 
 namespace chunkwise {
 namespace {

@@ -1,9 +1,9 @@
 // The rounds that count the members of held sets, by the sets that they are in
-// (collections/demands/set_formula.h). For the driver's thread only.
+// (frontend/demands/set_formula.h). For the driver's thread only.
 #pragma once
 
-#include "collections/demands/set_formula.h"
-#include "collections/held/held_collection.h"
+#include "frontend/demands/set_formula.h"
+#include "pass/held_collection.h"
 
 namespace chunkwise {
 

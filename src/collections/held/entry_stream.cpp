@@ -2,9 +2,9 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
-#include "collections/demands/set_algebra.h"
 #include "collections/held/held_loop.h"
 #include "collections/loop_runner.h"
+#include "frontend/demands/set_algebra.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/later_uses.h"
 

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "collections/held/arrange.h"
 #include "collections/held/census.h"
+#include "collections/hot/hot_key.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/text_of.h"
 #include "frontend/uses/liveness.h"
@@ -269,7 +270,8 @@ Holding HeldLoop::holding() const {
   Holding holding{.job = &context_.table,
                   .takes_open_items = true,
                   .known = &context_.known,
-                  .stream = &context_};
+                  .stream = &context_,
+                  .split_hot_key = split_hot_key};
   for (const Origin& origin : origins_) {
     if (origin.variable) holding.variables[*origin.variable] = origin.remote->whole();
   }

@@ -140,7 +140,7 @@ uint64_t HeldRemote::bytes_in_driver() const {
 }
 
 bool HeldRemote::fits_in_driver() const {
-  return bytes_in_driver() < driver_memory / 2;
+  return bytes_in_driver() < Holding::driver_memory / 2;
 }
 
 bool HeldRemote::rows_give_order() const {
@@ -148,8 +148,9 @@ bool HeldRemote::rows_give_order() const {
 }
 
 bool HeldRemote::order_fits_in_driver() const {
-  return *ordered_ || (rows_give_order() ? size_ * kLeastBytesPerEntry + bytes() < driver_memory / 2
-                                         : fits_in_driver());
+  return *ordered_ ||
+         (rows_give_order() ? size_ * kLeastBytesPerEntry + bytes() < Holding::driver_memory / 2
+                            : fits_in_driver());
 }
 
 bool HeldRemote::is_ordered_by_value() {
@@ -171,12 +172,14 @@ uint64_t HeldRemote::weight() const {
 Sending HeldRemote::sending(uint64_t source_weight) const {
   // Filling it would take far more memory, and it would then be sent all the same.
   if (!fits_in_driver()) {
-    return bytes() * kGrowthOfCopy < driver_memory / 2 ? Sending::kIfNeeded : Sending::kNever;
+    return bytes() * kGrowthOfCopy < Holding::driver_memory / 2 ? Sending::kIfNeeded
+                                                                : Sending::kNever;
   }
   if (bytes() < always_sent_bytes) return Sending::kOverGathers;
   // A join reads only the entries that are looked up.
   if (weight() / kMostSentPerEntry >= Holding::threshold ||
-      weight() > driver_memory / kBytesInAllWorkers || source_weight < kLookupsWorthACopy * size_) {
+      weight() > Holding::driver_memory / kBytesInAllWorkers ||
+      source_weight < kLookupsWorthACopy * size_) {
     return Sending::kIfNeeded;
   }
   return weight() * kRowsPerSentEntry <= source_weight ? Sending::kOverJoins

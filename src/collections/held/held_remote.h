@@ -1,9 +1,9 @@
 // The entries behind the stand-in of a held dict, set or list. For the driver's thread only.
 #pragma once
 
-#include "collections/held/entry_reader.h"
 #include "collections/held/kinship.h"
 #include "frontend/remote/held_entries.h"
+#include "pass/entry_reader.h"
 #include "pass/stream_context.h"
 
 namespace chunkwise {
@@ -18,7 +18,6 @@ class HeldRemote final : public HeldEntries {
  public:
   using Ptr = std::shared_ptr<HeldRemote>;
 
-  static inline uint64_t driver_memory = UINT64_MAX;
   // Once a join has run out of memory, anything smaller is sent whole.
   static inline uint64_t always_sent_bytes = 0;
 
@@ -45,7 +44,7 @@ class HeldRemote final : public HeldEntries {
   // Whether `in_order` can do without the real set.
   bool can_list_in_order() const { return rows_give_order() && order_fits_in_driver(); }
   bool is_built() const { return static_cast<bool>(build_); }
-  bool fits_with_operands() const { return bytes_with_operands() < driver_memory / 2; }
+  bool fits_with_operands() const { return bytes_with_operands() < Holding::driver_memory / 2; }
   // Whether it costs less to send it to every piece than to join it.
   bool is_tiny() const;
   // Roughly its entries, and the items inside them.

@@ -1,8 +1,8 @@
-// Passes over items that the driver has: see collections/demands/spread.h. For the driver's thread
+// Passes over items that the driver has: see frontend/demands/spread.h. For the driver's thread
 // only.
 #pragma once
 
-#include "collections/demands/spread.h"
+#include "frontend/demands/spread.h"
 #include "pass/stream_context.h"
 
 namespace chunkwise {

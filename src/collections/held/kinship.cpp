@@ -3,20 +3,10 @@
 #include <algorithm>
 
 #include "base/size_cap.h"
-#include "frontend/classes.h"
 #include "frontend/lower/sharing.h"
 #include "frontend/remote/stand_in.h"
 
 namespace chunkwise {
-
-bool may_change(const Type& type, std::span<const py::object> classes) {
-  return has_shape(type, [&](const Shape& shape) {
-    // A type that is nested deeply has been cut short.
-    if (std::ranges::count(shape.parts, Type()) > 0) return true;
-    return shape.kind == Kind::kObject ? outline_of(classes[shape.number]).is_mutable()
-                                       : is_mutable_container(shape.kind);
-  });
-}
 
 struct Kinship::Family {
   Value value_of(py::handle object, std::vector<const void*>* mutables = nullptr) {

@@ -12,13 +12,8 @@
 #include <vector>
 
 #include "cpython/convert.h"
-#include "program/type.h"
 
 namespace chunkwise {
-
-// Whether a value of this type may be or hold something that can change. The rules below follow
-// only values, so a collection with such keys is neither held nor lazy.
-bool may_change(const Type& type, std::span<const py::object> classes);
 
 class Kinship {
  public:

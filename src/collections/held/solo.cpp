@@ -5,10 +5,10 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "codegen/native_engine.h"
-#include "collections/demands/spread.h"
 #include "collections/held/held_remote.h"
 #include "cpython/objects.h"
 #include "cpython/python_engine.h"
+#include "frontend/demands/spread.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/stand_in.h"
@@ -152,7 +152,7 @@ class Solo {
     }
     PythonEngine library(program);
     auto carry = NativeCode(program, object)
-                     .run_once(inputs, library, std::min(HeldRemote::driver_memory / 4, kMostRoom));
+                     .run_once(inputs, library, std::min(Holding::driver_memory / 4, kMostRoom));
     if (!carry) throw Declined{"native code met something that only CPython does"};
     if (std::ranges::any_of(*carry, holds_nan)) throw Declined{"it keeps a NaN"};
     return std::move(*carry);

@@ -14,26 +14,14 @@
 namespace chunkwise {
 namespace {
 
-// A lane gets through fewer records, for each entry of Holding::threshold, sooner than the further
-// rounds would.
-constexpr uint64_t kRecordsPerEntry = 48;
-// It gets through this many times more if it hands on no more than so many values.
-constexpr uint64_t kGainOfSmallState = 4;
 constexpr SizeCap kMostValuesOfSmallState{2000};
 // Each hand-over may wait as long as a round does, however few records there are.
 constexpr size_t kStepsOfSplit = 6;
 constexpr size_t kMostPiecesInLane = 32;
 constexpr int kMostSpeculations = 2;
-constexpr uint64_t kNoticeableRecords = 10'000;
 // Most stops are where the key's state is first made.
 constexpr int kMostStops = 4;
 constexpr int kMostHotKeysWithinOneAnother = 2;
-
-// For the key with the `rank`-th most records. Keys are split one after another, while all lanes
-// run side by side.
-bool is_worth_splitting(uint64_t records, size_t rank) {
-  return records > rank * kRecordsPerEntry * Holding::threshold;
-}
 
 // A list gains an item at each append, but a set or a dict may soon have all its keys.
 bool may_stay_small(std::span<const Value> carry) {
@@ -78,7 +66,7 @@ class HotKeyRunner {
 
  private:
   void report(std::string_view how) const {
-    if (key_.records < kNoticeableRecords) return;
+    if (key_.records < kNoticeableKeyRecords) return;
     pass_.why_partly = fmt::format("`{}` {} has {} records, which {}",
                                    program_.schema.columns[program_.schema.key[0]].name,
                                    to_string(key_.value), key_.records, how);
@@ -249,23 +237,13 @@ class HotKeyRunner {
 
 }  // namespace
 
-void report_lanes(const HotPass& pass) {
-  const uint64_t lane = pass.rounds.longest_key_lane();
-  if (lane < kNoticeableRecords || !is_worth_splitting(lane / kGainOfSmallState, 1)) return;
-  const Schema& schema = pass.plan.program.schema;
-  pass.why_partly = fmt::format(
-      "the state of one `{}` cannot be split, so its {} records went through one piece after "
-      "another",
-      schema.columns[schema.key[0]].name, lane);
-}
-
 SplitKey split_hot_key(const HotPass& pass, const HotKey& key) {
   const Holding& holding = pass.context.holding;
   const bool has_many_pieces = key.cuts.size() > kStepsOfSplit * key.rank;
   const bool is_long = pass.plan.program.keys_grow
                            ? has_many_pieces || is_worth_splitting(key.records, key.rank)
                            : has_many_pieces && may_fold(pass.plan, key);
-  if (!is_long || !pass.context.may_regroup || holding.stream == nullptr ||
+  if (!is_long || !pass.context.may_regroup ||
       holding.hot_keys_around == kMostHotKeysWithinOneAnother || !CW_OPTIMISE("split_hot_keys")) {
     return {};
   }

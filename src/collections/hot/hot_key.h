@@ -7,24 +7,11 @@
 // go on, a lane can. For the driver's thread only.
 #pragma once
 
-#include "pass/outlets.h"
-#include "pass/rounds.h"
+#include "pass/hot_pass.h"
 
 namespace chunkwise {
 
-// The pass that the key is a part of.
-struct HotPass {
-  const Plan& plan;
-  Rounds& rounds;
-  TableLink& table;
-  PassContext& context;
-  std::string& why_partly;  // Set if much of the work is done in one place.
-};
-
 // The pass's rounds must outlive the result.
 SplitKey split_hot_key(const HotPass& pass, const HotKey& key);
-
-// After the rounds: says so if a key that was worth splitting has gone along a lane.
-void report_lanes(const HotPass& pass);
 
 }  // namespace chunkwise

@@ -251,6 +251,7 @@ std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, con
   holding.takes_open_items = true;
   holding.known = &own_->stream.known;
   holding.stream = &own_->stream;
+  holding.split_hot_key = split_hot_key;
   holding.hot_keys_around = pass_.context.holding.hot_keys_around + 1;
   const size_t size = state.size();
   state.resize(loop.facts.size());

@@ -5,10 +5,10 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
-#include "collections/demands/ranks.h"
-#include "collections/demands/summaries.h"
 #include "collections/held/held_remote.h"
 #include "collections/plan_cache.h"
+#include "frontend/demands/ranks.h"
+#include "frontend/demands/summaries.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/scoped.h"
 #include "frontend/text_of.h"

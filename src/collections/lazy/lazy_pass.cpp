@@ -4,7 +4,6 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
-#include "collections/held/kinship.h"
 #include "collections/lazy/group_lists.h"
 #include "collections/lazy/sweep.h"
 #include "collections/plan_cache.h"

@@ -30,10 +30,8 @@ class LazyRemote final : public LazyEntries, public std::enable_shared_from_this
   int count_later_uses(const Nest& reader = {}) const;
   // Chooses the way for one more sweep, and may build it in finding out.
   bool should_sweep(int later_uses);
-  // A list of `owner`'s items in sorted order, straight from the table. Null if they are better
-  // sorted once they are built.
-  std::shared_ptr<Remote> sorted(const StandIn& owner, bool is_paired, bool is_reversed);
 
+  std::shared_ptr<Remote> sorted(const StandIn& owner, bool is_paired, bool is_reversed) override;
   HeldShape shape(Definitions& definitions) override;
   std::optional<ItemType> item_type() override {
     return ItemType{result().shape.value, recipe_->definitions().classes, result().is_mutable};

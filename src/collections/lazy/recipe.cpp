@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "collections/held/held_remote.h"
+#include "collections/hot/hot_key.h"
 #include "collections/loop_runner.h"
 #include "collections/plan_cache.h"
 #include "frontend/hooks/table_object.h"
@@ -71,7 +72,8 @@ Holding Recipe::holding_with(Holding::Review review) const {
   return {.job = &context_.table,
           .known = &context_.known,
           .review = std::move(review),
-          .stream = &context_};
+          .stream = &context_,
+          .split_hot_key = split_hot_key};
 }
 
 std::optional<PassResult> Recipe::run_with(const LoweredLoop& form, const KeySet& keys,

@@ -5,12 +5,12 @@
 #include "base/text.h"
 #include "cpython/packages.h"
 #include "driver/guard/library_code.h"
+#include "frontend/client.h"
 #include "frontend/interrupt.h"
 
 namespace chunkwise {
 namespace {
 
-const PyObject* printed_output = nullptr;  // While a job runs.
 bool sees_jobs = true;
 
 // Where a code object says that a job has made it.
@@ -101,14 +101,6 @@ void note_new_code(py::handle code) {
 
 void stop_seeing_jobs() {
   sees_jobs = false;
-}
-
-bool is_printed_output(py::handle stream) {
-  return stream.ptr() == printed_output;
-}
-
-void set_printed_output(py::handle stream) {
-  printed_output = stream.ptr();
 }
 
 }  // namespace chunkwise

@@ -42,9 +42,4 @@ void note_new_code(py::handle code);
 // From now on no caller is a job, so no guard acts. For tests of the sandbox.
 void stop_seeing_jobs();
 
-// The stream whose text goes to the analyst's terminal, and is no part of the answer. Null between
-// jobs.
-void set_printed_output(py::handle stream);
-bool is_printed_output(py::handle stream);
-
 }  // namespace chunkwise

@@ -32,8 +32,6 @@ constexpr uint32_t kFirstPythonWithHour24 = 14;
 constexpr uint32_t kFirstPythonWithNewEscapes = 14;
 constexpr uint32_t kFirstPythonWithOneUnion = 14;
 
-ClientPython followed;
-
 // What puts the library back as it was.
 std::vector<std::function<void()>>& undoings() {
   static auto& all = *new std::vector<std::function<void()>>;
@@ -360,7 +358,8 @@ void watch_iso_times() {
       auto time = py::reinterpret_steal<py::object>(real(type, text));
       if (!time) {
         const py::error_already_set error;
-        if (followed.minor >= kFirstPythonWithHour24 && PyUnicode_Check(text) && matches(hour_24)) {
+        if (followed_client.minor >= kFirstPythonWithHour24 && PyUnicode_Check(text) &&
+            matches(hour_24)) {
           refuse("read the hour 24 with fromisoformat");
         }
         throw py::error_already_set(error);
@@ -380,7 +379,7 @@ void watch_base64_padding() {
   static const py::handle decode =
       py::cpp_function([](py::handle text, const py::kwargs& options) {
         const bool validates = options.contains("strict_mode") && py::bool_(options["strict_mode"]);
-        if (!validates && followed.minor >= kFirstPythonToReadPastPadding &&
+        if (!validates && followed_client.minor >= kFirstPythonToReadPastPadding &&
             !goes_on(text).is_none()) {
           refuse("decode base64 that goes on after its padding");
         }
@@ -558,7 +557,7 @@ void follow_change(std::string_view change) {
 void follow(const ClientPython& client) {
   for (const auto& undo : std::exchange(undoings(), {}))
     undo();
-  followed = client;
+  followed_client = client;
   compare_dataclasses_by_field(client.minor >= kFirstPythonToCompareFields);
   sort_with_longer_runs(client.minor >= kFirstPythonWithLongerRuns);
   show_ordered_dicts_as_dicts(client.minor > PY_MINOR_VERSION);
@@ -589,13 +588,9 @@ void follow(const ClientPython& client) {
 }  // namespace
 
 void follow_client(const ClientPython& client) {
-  if (client == followed) return;
-  if (client.later_changes.empty() && followed.later_changes.empty()) return follow(client);
+  if (client == followed_client) return;
+  if (client.later_changes.empty() && followed_client.later_changes.empty()) return follow(client);
   change_library_as_workers_do([&] { follow(client); });
-}
-
-ClientPython followed_client() {
-  return followed;
 }
 
 }  // namespace chunkwise

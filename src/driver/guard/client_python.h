@@ -3,11 +3,10 @@
 // client like the cluster, the library is left as it is.
 #pragma once
 
-#include "runtime/link.h"
+#include "frontend/client.h"
 
 namespace chunkwise {
 
 void follow_client(const ClientPython& client);
-ClientPython followed_client();
 
 }  // namespace chunkwise

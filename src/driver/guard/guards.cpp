@@ -27,6 +27,7 @@
 #include "driver/guard/tripwires.h"
 #include "driver/guard/zone_names.h"
 #include "driver/support.h"
+#include "frontend/client.h"
 #include "frontend/interrupt.h"
 #include "frontend/remote/hooks.h"
 #include "frontend/source/rare_features.h"
@@ -364,7 +365,7 @@ void install_guards() {
 }
 
 void reset_guards(py::handle printed) {
-  set_printed_output(printed);
+  printed_output = printed.ptr();
   library_object("random._inst.seed")();
   if (!printed) return;
   // It may hold the time of a log record.

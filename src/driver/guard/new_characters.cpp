@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "driver/guard/guards.h"
+#include "frontend/client.h"
 #include "frontend/interrupt.h"
 
 namespace chunkwise {

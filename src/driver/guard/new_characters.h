@@ -3,17 +3,7 @@
 // ASCII.
 #pragma once
 
-#include <cstdint>
-
 namespace chunkwise {
-
-enum class OnNewCharacter : uint8_t {
-  kGoOn,
-  kRefuse,  // For a job whose client is newer.
-  kRaise,   // For a piece, which thereby leaves the record to the driver.
-};
-
-inline OnNewCharacter on_new_character = OnNewCharacter::kGoOn;
 
 void watch_for_new_characters();
 

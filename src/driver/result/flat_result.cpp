@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "collections/held/row_pass.h"
 #include "pass/outlets.h"
+#include "pass/row_pass.h"
 #include "program/operations.h"
 
 namespace chunkwise {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "collections/demands/summaries.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "frontend/demands/summaries.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/nest_review.h"
 #include "frontend/hooks/versioned_sum.h"

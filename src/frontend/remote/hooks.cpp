@@ -3,10 +3,10 @@
 #include <array>
 
 #include "base/error.h"
-#include "collections/demands/algebra.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/record_dicts.h"
+#include "frontend/demands/algebra.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
 #include "frontend/remote/arrays.h"

@@ -8,6 +8,8 @@
 
 namespace chunkwise {
 
+class StandIn;
+
 class LazyEntries : public Remote {
  public:
   bool is_lazy() const final { return true; }
@@ -20,6 +22,13 @@ class LazyEntries : public Remote {
 
   // Whether `other` is these entries, perhaps built. False if loops cannot read them lazily.
   virtual bool is_or_became(const std::shared_ptr<Remote>& /*other*/) const { return false; }
+
+  // A list of `owner`'s items in sorted order, straight from the table. Null if they are better
+  // sorted once they are built.
+  virtual std::shared_ptr<Remote> sorted(const StandIn& /*owner*/, bool /*is_paired*/,
+                                         bool /*is_reversed*/) {
+    return nullptr;
+  }
 
   // Only its types, which is enough to lower a loop that uses it, but not to plan one.
   virtual HeldShape shape(Definitions& definitions) = 0;

@@ -10,7 +10,7 @@
 #include <string>
 
 #include "base/job.h"
-#include "collections/demands/look_ahead.h"
+#include "frontend/demands/look_ahead.h"
 #include "frontend/native_type.h"
 #include "frontend/remote/remote.h"
 

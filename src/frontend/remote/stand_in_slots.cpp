@@ -2,9 +2,9 @@
 // so that results and messages are CPython's own.
 #include <array>
 
-#include "collections/demands/algebra.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "frontend/demands/algebra.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/stand_in.h"
 #include "program/operations.h"

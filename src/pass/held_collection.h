@@ -14,6 +14,9 @@
 namespace chunkwise {
 
 class StandIn;
+struct HotKey;
+struct HotPass;
+struct SplitKey;
 struct StreamContext;
 
 struct HeldCollection {
@@ -37,6 +40,10 @@ struct HeldCollection {
   uint64_t size() const { return table->table().rows; }
 };
 
+// Whether a value of this type may be or hold something that can change. Only values are watched
+// for that (collections/held/kinship.h), so a collection with such keys is neither held nor lazy.
+bool may_change(const Type& type, std::span<const py::object> classes);
+
 // For VariableFacts::held and LoweredLoop::source. It lists the classes that it needs in
 // `definitions`, as to_value does.
 HeldShape shape_of(const HeldCollection& held, Definitions& definitions);
@@ -59,6 +66,7 @@ Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
 
 // What a pass needs to read and make held collections.
 struct Holding {
+  static inline uint64_t driver_memory = UINT64_MAX;
   // State with more entries than this stays in the cluster if it can.
   static inline uint64_t threshold = 200'000;
   // The driver has the memory for this many, if a round that has begun turns out to make them.
@@ -80,7 +88,9 @@ struct Holding {
   bool must_finish = false;    // It is withdrawn if it stops, too.
   int64_t position_bound = 0;  // That of a source whose rows are out of order.
   const StreamContext* stream = nullptr;
-  int hot_keys_around = 0;  // Those that the pass is a part of (hot/hot_key.h).
+  // Needs `stream`. Without it, a hot key goes along a lane.
+  SplitKey (*split_hot_key)(const HotPass&, const HotKey&) = nullptr;
+  int hot_keys_around = 0;  // Those that the pass is a part of.
 };
 
 }  // namespace chunkwise

@@ -1,4 +1,4 @@
-#include "collections/demands/summaries.h"
+#include "frontend/demands/summaries.h"
 
 #include "base/codec.h"
 #include "cpython/objects.h"

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "analysis/edit.h"
-#include "collections/held/held_collection.h"
+#include "pass/held_collection.h"
 #include "runtime/link.h"
 
 namespace chunkwise {

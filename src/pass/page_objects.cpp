@@ -1,4 +1,4 @@
-#include "collections/held/page_objects.h"
+#include "pass/page_objects.h"
 
 #include <absl/hash/hash.h>
 

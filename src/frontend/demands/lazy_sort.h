@@ -3,7 +3,7 @@
 // For the driver's thread only.
 #pragma once
 
-#include "collections/demands/sorting.h"
+#include "frontend/demands/sorting.h"
 
 namespace chunkwise {
 

@@ -1,4 +1,4 @@
-#include "collections/held/entry_reader.h"
+#include "pass/entry_reader.h"
 
 #include <set>
 

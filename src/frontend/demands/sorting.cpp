@@ -1,15 +1,14 @@
-#include "collections/demands/sorting.h"
+#include "frontend/demands/sorting.h"
 
 #include <pybind11/stl.h>
 
 #include <algorithm>
 
 #include "base/probe.h"
-#include "collections/demands/algebra.h"
-#include "collections/demands/lazy_sort.h"
-#include "collections/demands/ranks.h"
-#include "collections/lazy/lazy_remote.h"
 #include "cpython/objects.h"
+#include "frontend/demands/algebra.h"
+#include "frontend/demands/lazy_sort.h"
+#include "frontend/demands/ranks.h"
 #include "frontend/hooks/key_order.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/positions.h"
@@ -28,8 +27,10 @@ constexpr const char* kUnordered = "a sort of values that are not totally ordere
 
 // `items` is a list that nothing else is going to use, of (sort key, item) if `paired`.
 py::object sort_gathered(py::handle items, bool paired, bool reverse, const std::string& name) {
-  if (const LazyRemote::Ptr lazy = StandIn::of(items) ? LazyRemote::of(items) : nullptr) {
-    if (std::shared_ptr<Remote> sorted = lazy->sorted(*StandIn::of(items), paired, reverse))
+  const StandIn* const list = StandIn::of(items);
+  if (const auto lazy =
+          list != nullptr ? std::dynamic_pointer_cast<LazyEntries>(list->remote()) : nullptr) {
+    if (std::shared_ptr<Remote> sorted = lazy->sorted(*list, paired, reverse))
       return StandIn::make(py::list(), std::move(sorted), name);
   }
   if (const HeldEntries::Ptr entries = HeldEntries::of(items)) {

@@ -1,4 +1,4 @@
-#include "collections/held/row_pass.h"
+#include "pass/row_pass.h"
 
 #include "pass/outlets.h"
 

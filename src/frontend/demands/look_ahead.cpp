@@ -1,4 +1,4 @@
-#include "collections/demands/look_ahead.h"
+#include "frontend/demands/look_ahead.h"
 
 #include <structmember.h>
 

@@ -1,11 +1,11 @@
 // Copies, slices and the methods; sorting.cpp and set_algebra.cpp have the rest.
-#include "collections/demands/algebra.h"
+#include "frontend/demands/algebra.h"
 
 #include "base/probe.h"
-#include "collections/demands/lazy_sort.h"
-#include "collections/demands/ranks.h"
-#include "collections/demands/set_algebra.h"
-#include "collections/demands/sorting.h"
+#include "frontend/demands/lazy_sort.h"
+#include "frontend/demands/ranks.h"
+#include "frontend/demands/set_algebra.h"
+#include "frontend/demands/sorting.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/held_entries.h"

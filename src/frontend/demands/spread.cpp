@@ -1,4 +1,4 @@
-#include "collections/demands/spread.h"
+#include "frontend/demands/spread.h"
 
 #include <algorithm>
 #include <array>

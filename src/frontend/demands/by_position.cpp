@@ -1,10 +1,10 @@
-#include "collections/demands/by_position.h"
+#include "frontend/demands/by_position.h"
 
 #include <algorithm>
 
 #include "base/probe.h"
-#include "collections/demands/lazy_sort.h"
 #include "cpython/objects.h"
+#include "frontend/demands/lazy_sort.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/positions.h"
 #include "frontend/hooks/table_object.h"

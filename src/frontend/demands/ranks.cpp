@@ -1,8 +1,8 @@
-#include "collections/demands/ranks.h"
+#include "frontend/demands/ranks.h"
 
 #include "base/optimisation.h"
 #include "base/probe.h"
-#include "collections/demands/summaries.h"
+#include "frontend/demands/summaries.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/scoped.h"

@@ -1,11 +1,11 @@
-#include "collections/demands/set_algebra.h"
+#include "frontend/demands/set_algebra.h"
 
 #include <algorithm>
 
 #include "base/probe.h"
-#include "collections/demands/algebra.h"
-#include "collections/demands/set_formula.h"
 #include "cpython/set_clone.h"
+#include "frontend/demands/algebra.h"
+#include "frontend/demands/set_formula.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/held_entries.h"

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "collections/held/held_collection.h"
-#include "collections/held/page_objects.h"
+#include "pass/held_collection.h"
+#include "pass/page_objects.h"
 
 namespace chunkwise {
 

@@ -1,11 +1,11 @@
-#include "collections/demands/lazy_sort.h"
+#include "frontend/demands/lazy_sort.h"
 
 #include <algorithm>
 
 #include "base/optimisation.h"
 #include "base/probe.h"
-#include "collections/demands/by_position.h"
-#include "collections/demands/ranks.h"
+#include "frontend/demands/by_position.h"
+#include "frontend/demands/ranks.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/nest_review.h"
 #include "frontend/hooks/table_object.h"

@@ -1,16 +1,17 @@
-#include "collections/held/held_collection.h"
+#include "pass/held_collection.h"
 
 #include <algorithm>
 
 #include "base/codec.h"
 #include "base/probe.h"
 #include "base/size_cap.h"
-#include "collections/held/held_remote.h"
-#include "collections/held/page_objects.h"
-#include "collections/held/row_pass.h"
 #include "cpython/objects.h"
+#include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
+#include "pass/entry_reader.h"
 #include "pass/outlets.h"
+#include "pass/page_objects.h"
+#include "pass/row_pass.h"
 #include "program/value_head.h"
 
 namespace chunkwise {
@@ -90,6 +91,15 @@ uint64_t least_bytes(const Packing& packing, const HeldCollection& held) {
 }
 
 }  // namespace
+
+bool may_change(const Type& type, std::span<const py::object> classes) {
+  return has_shape(type, [&](const Shape& shape) {
+    // A type that is nested deeply has been cut short.
+    if (std::ranges::count(shape.parts, Type()) > 0) return true;
+    return shape.kind == Kind::kObject ? outline_of(classes[shape.number]).is_mutable()
+                                       : is_mutable_container(shape.kind);
+  });
+}
 
 HeldShape shape_of(const HeldCollection& held, Definitions& definitions) {
   HeldShape shape{.empty = to_value(held.specimen, definitions),
@@ -188,7 +198,7 @@ void fill(const HeldCollection& held, py::handle container) {
     if (packing) for_each_leaf(*packing, [&](const Packing& leaf) { has_boxes |= !!leaf.boxed; });
   }
   // Trying would only take long.
-  if (held.size() * each + (has_boxes ? held.table->table().bytes : 0) > HeldRemote::driver_memory)
+  if (held.size() * each + (has_boxes ? held.table->table().bytes : 0) > Holding::driver_memory)
     throw std::bad_alloc();
 
   const CollectorPaused paused;

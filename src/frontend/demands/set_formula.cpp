@@ -1,4 +1,4 @@
-#include "collections/demands/set_formula.h"
+#include "frontend/demands/set_formula.h"
 
 #include <algorithm>
 #include <bit>
