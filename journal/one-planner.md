@@ -1,7 +1,7 @@
 # One planner, fewer steps, and what could be deleted
 
 This follows [fewer steps](fewer-steps.md). The aims were that 95% of interactive jobs take at most 6 steps, that one pure function makes a pass's choices, and that the splitter falls from 120,500 lines to under 116,000 with no upward include.
-**The steps and the size were missed,** the planner makes most choices but not all, and 16 of the 22 includes are left.
+**The steps and the size were missed,** the planner makes most choices but not all, and 16 of the 22 includes were left. They [were ended later](#the-last-upward-includes).
 
 ## How steps were counted
 
@@ -71,6 +71,19 @@ The splitter has 123,200 lines. This work added about 250 of them.
 
 **Not landed.** The branch `planner` has one more commit. It deletes solo loops, and ends the last upward includes: `held_collection` moves to `pass`, and `demands` back to `frontend`.
 It needs files that another change held until the end. **It has not been built whole, or tested.**
+
+## The last upward includes
+
+The last 16 were ended apart from that branch, and solo loops stayed. No answer and no recorded plan changed.
+
+| includes | what they were | what ended them |
+|--:|---|---|
+| 9 | the front end's hooks and stand-ins called `collections/demands` | that folder is `frontend/demands`. It needed one thing from `collections`, a lazy list's sort, which is now a method of `LazyEntries` |
+| 3 | a pass makes and reads held collections | `HeldCollection` and what reads its rows are in `pass`, with the driver's memory and the test for mutable keys |
+| 3 | a pass read three facts about the client from the guards | they are in `frontend/client.h` |
+| 1 | a pass splits a hot key, which runs passes and makes stand-ins | the pass's owner gives it that function, in `Holding` |
+
+Only the last was a true cycle. Moving `hot` into `pass` would have taken most of `held` with it. The libraries now link in one direction too, and `./dev lint` has no list of exceptions.
 
 ## What is next, by the steps that it would save
 
