@@ -254,7 +254,8 @@ std::string not_on_the_cluster(const std::string& module) {
   if (has_packages()) return fmt::format("import {}, which its environment lacks", module);
   return fmt::format(
       "import {}; only the standard library is offered, unless an environment has the package "
-      "and the Python client finds the import, or it is unindented",
+      "and the Python client finds the import, or it is unindented. Your own modules are sent by "
+      "the Python client, while `chunkwise run` sends one file",
       module);
 }
 
