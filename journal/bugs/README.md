@@ -784,6 +784,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - wrong-1580: [A `Counter` whose method was replaced after its loop had only its leaders](wrong-1580-a-counter-patched-after-its-loop.md)
 - wrong-1680: [An entry did not get an attribute that its class has a default for](wrong-1680-an-attribute-stayed-with-its-class.md)
 - wrong-1682: [A copy of a frozenset had another order](wrong-1682-a-copy-of-a-frozenset.md)
+- wrong-1750: [Calls with bad arguments raised another error, or none](wrong-1750-calls-with-bad-arguments.md)
 - hang-1681: [Long numbers that were near one another shared a hash](hang-1681-long-numbers-shared-a-hash.md)
 - wrong-1501: [A `zip` that had ended took no more from its first side](wrong-1501-an-ended-zip-took-no-more.md)
 - wrong-9: [A later `submit` saw an older snapshot](wrong-9-a-later-submit-sees-an-older-snapshot.md)

@@ -63,6 +63,15 @@ bool may_lack_member(py::handle error, std::span<const py::object> rebuilt) {
   return std::ranges::any_of(rebuilt, [&](py::handle type) { return type.is(owner.get_type()); });
 }
 
+// A piece has a built-in function in place of each of the job's, and a message may name its type.
+bool may_name_function(py::handle error) {
+  if (!py::isinstance(error, PyExc_TypeError) && !py::isinstance(error, PyExc_AttributeError))
+    return false;
+  const py::tuple arguments = error.attr("args");
+  return arguments.size() == 1 && PyUnicode_CheckExact(arguments[0].ptr()) &&
+         arguments[0].contains(PyCFunction_Type.tp_name);
+}
+
 // Takes the pending exception, unless it is of none of the `types`.
 PyObject* catch_exception(std::span<const Register> types, const Slot* frame,
                           std::span<const py::object> rebuilt) {
@@ -73,7 +82,8 @@ PyObject* catch_exception(std::span<const Register> types, const Slot* frame,
     return nullptr;
   }
   py::error_already_set error;
-  if (may_lack_member(error.value(), rebuilt)) return error.restore(), nullptr;
+  if (may_lack_member(error.value(), rebuilt) || may_name_function(error.value()))
+    return error.restore(), nullptr;
   return error.value().inc_ref().ptr();
 }
 

@@ -128,6 +128,12 @@ void Lowerer::require_iterable(const Operand& value) {
   if (value.form == Form::kRegister || value.form == Form::kConstant) {
     emit(Op::kCallLibrary, {value}, "builtins.iter");
   }
+  PyObject* const object = value.object.ptr();
+  const bool is_known = value.form == Form::kLive || value.form == Form::kInstance;
+  if (value.form == Form::kClosure || value.form == Form::kBound ||
+      (is_known && Py_TYPE(object)->tp_iter == nullptr && PySequence_Check(object) == 0)) {
+    throw Unsupported{"a loop over what is not iterable"};
+  }
 }
 
 // The real function checks its arguments when it is called, and a generator when it is started.
@@ -144,6 +150,9 @@ bool Lowerer::check_early(const Model& model, Arguments& arguments) {
                            values[i].object.attr("bit_length")().cast<int>() < 62;
     if (others.contains(names[i]) && !is_number && model.only == Where::kBody) return false;
   }
+  static const Names checked = {"numbered", "head", "stretch_in_one_loop", "in_batches"};
+  if (const std::string name = name_for_people(model.function); checked.contains(name))
+    call_helper(("check_" + name).c_str(), {values.begin() + 1, values.end()});
   for (size_t i = 0; i < std::min(names.size(), arguments.positional.size()); ++i) {
     if (iterables.contains(names[i])) arguments.positional[i] = waiting(arguments.positional[i]);
   }

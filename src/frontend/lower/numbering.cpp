@@ -119,8 +119,9 @@ void Lowerer::find_numberable(ClassFlow& flow) {
 void Lowerer::give_numbers() {
   for (const py::object& object : assumptions_.to_number) {
     if (assumptions_.whole.contains(object.ptr())) continue;
+    // Under the name that an error's message gives its type.
     program_.classes.push_back(
-        numbered_class(name_for_people(py::type::handle_of(object)), program_.classes.size()));
+        numbered_class(Py_TYPE(object.ptr())->tp_name, program_.classes.size()));
     result_.definitions.classes.push_back(object);
     result_.has_numbers = true;
   }

@@ -8,6 +8,32 @@ from typing import Any
 from .containers import Function, Items, model, unfaithful
 
 
+# What the real functions check when they are called. The lowering calls `check_` and a model's name
+# with all the arguments but the first, if the model may start later.
+
+
+def check_numbered(start: Any) -> None:
+    operator.index(start)
+
+
+def check_head(stop: Any) -> None:
+    if stop is not None and (not isinstance(stop, int) or not 0 <= stop <= 0x7FFF_FFFF_FFFF_FFFF):
+        unfaithful()
+
+
+def check_stretch_in_one_loop(start: Any, stop: Any) -> None:
+    if not isinstance(start, int) or start < 0:
+        unfaithful()
+    check_head(stop)
+    if stop is not None and stop < start:
+        unfaithful()
+
+
+def check_in_batches(n: Any) -> None:
+    if type(n) is not int or not 0 < n < 1 << 24:
+        unfaithful()
+
+
 @model("builtins.enumerate", lazy=True)
 def numbered(iterable: Items, start: int = 0) -> Iterator[Any]:
     index = operator.index(start)
@@ -87,8 +113,7 @@ def dropped_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
 @model("itertools.islice", lazy=True)
 def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
     taken = 0
-    if stop is not None and (not isinstance(stop, int) or not 0 <= stop <= 0x7FFF_FFFF_FFFF_FFFF):
-        unfaithful()
+    check_head(stop)
     if stop != 0:
         for item in iterable:
             yield item
@@ -100,10 +125,7 @@ def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
 
 @model("itertools.islice", lazy=True, only="body")
 def stretch_in_one_loop(iterable: Items, start: int, stop: int | None, /) -> Iterator[Any]:
-    if not isinstance(start, int) or start < 0:
-        unfaithful()
-    if stop is not None and (not isinstance(stop, int) or stop < start):
-        unfaithful()
+    check_stretch_in_one_loop(start, stop)
     for index, item in numbered(head(iterable, stop)):
         if index >= start:
             yield item
@@ -137,8 +159,7 @@ def pairwise(iterable: Items, /) -> Iterator[Any]:
 
 @model("itertools.batched", lazy=True)
 def in_batches(iterable: Items, n: int) -> Iterator[Any]:
-    if type(n) is not int or not 0 < n < 1 << 24:
-        unfaithful()
+    check_in_batches(n)
     batch = []
     for item in iterable:
         batch.append(item)

@@ -1,0 +1,51 @@
+"""Library calls with bad arguments raise CPython's error, with its message, at the same time."""
+
+import itertools
+
+import pytest
+import tables
+from harness import check
+
+TABLE = tables.awkward(12)
+ITERABLES = ["(v for v in (t.small, 2))", "[t.small]", "t.x", "one", "lambda: t", "own", "own.get"]
+
+
+def check_caught(*expressions):
+    for expression in expressions:
+        source = f"""
+            import functools, operator
+            from itertools import islice
+            class Own:
+                def get(self, a=0):
+                    return a
+            def one(a):
+                return a
+            own, getter, part = Own(), operator.itemgetter(0), functools.partial(one, 1)
+            def job(txns):
+                out = []
+                for t in txns:
+                    try:
+                        out.append({expression})
+                    except (TypeError, ValueError, AttributeError) as error:
+                        out.append(str(error))
+                return out
+        """
+        check(source, TABLE, cuts=(4,))
+
+
+@pytest.mark.parametrize("taken", [0, 5])
+@pytest.mark.parametrize("call", ["map({}, {})", "filter({}, {})", "map(max, {}, {})"])
+def test_functions_and_iterables_in_each_others_place(call, taken):
+    pairs = itertools.product(ITERABLES[::3], ITERABLES)
+    check_caught(*(f"sum(1 for _ in islice({call.format(*pair)}, {taken}))" for pair in pairs))
+
+
+@pytest.mark.parametrize("call", ["enumerate(g, {})", "islice(g, {})", "islice(g, {}, 9)"])
+def test_options_are_checked_though_the_iterator_is_never_started(call):
+    calls = (call.replace("g", ITERABLES[0]).format(n) for n in ("-1", "'a'", "t.x", "t.small"))
+    check_caught(*(f"sum(1 for _ in islice({each}, 0))" for each in calls))
+
+
+@pytest.mark.parametrize("value", ["one", "(lambda: t)", "own.get", "getter", "part", "len"])
+def test_a_message_names_the_type_of_the_jobs_own_value(value):
+    check_caught(*(use.format(value) for use in ("len({})", "{} + 1", "int({})", "{}.nope")))
