@@ -18,6 +18,10 @@ py::handle record_dict_type();
 // One that hashes by the key of `schema`.
 py::object make_record_dict(py::handle fields, const Schema& schema);
 
+// `watch` is shown one in some thousands of the records whose dict methods are looked up, as `dict`
+// does. It returns false if it has set a Python error.
+void watch_records_used_as_dicts(bool (*watch)(py::handle record));
+
 // pprint goes by the true type of each object that it meets. This gives it another to lay out.
 void replace_for_pprint(py::object (*replace)(py::handle));
 

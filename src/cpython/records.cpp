@@ -276,7 +276,15 @@ PyObject* subscript_record(PyObject* object, PyObject* name) {
   });
 }
 
+bool (*watch_of_dicts)(py::handle) = nullptr;
+
 PyObject* get_method(PyObject* object, void* name) {
+  constexpr uint64_t kLookupsPerWatch = 1 << 14;
+  static uint64_t lookups = 0;
+  if (++lookups % kLookupsPerWatch == 0 && watch_of_dicts != nullptr &&
+      as_record(object).state->in_driver && !watch_of_dicts(object)) {
+    return nullptr;
+  }
   return guarded([&] { return py::getattr(as_dict(object), static_cast<const char*>(name)); });
 }
 
@@ -513,6 +521,10 @@ py::dict fields_of_record(py::handle record) {
 void make_real_copies_of_records(bool are_real) {
   copies_are_real = are_real;
   was_copied = false;
+}
+
+void watch_records_used_as_dicts(bool (*watch)(py::handle record)) {
+  watch_of_dicts = watch;
 }
 
 bool has_copied_record() {

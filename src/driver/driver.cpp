@@ -9,6 +9,7 @@
 #include "collections/held/item_pass.h"
 #include "collections/plan_cache.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/large_frames.h"
 #include "driver/guard/new_characters.h"
 #include "driver/job_world.h"
 #include "driver/reached_record.h"
@@ -275,6 +276,7 @@ void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes) {
   Holding::threshold = entries;
   Holding::most_taken = memory_bytes / kBytesOfEntry;
   arm_memory_alarm(memory_bytes);
+  refuse_frames_over(HeldRemote::driver_memory);
 }
 
 JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send,

@@ -609,3 +609,17 @@ def fee():
 def test_any_unseeded_draw_in_c_is_refused(tmp_path):
     install_fees(tmp_path, DRAWS_IN_C, has_record=True)
     assert "unseeded" in output_of(tmp_path, USES_FEES, "")
+
+
+@pytest.mark.parametrize("rows", ["rows", "list(rows)", "[t for t in rows if t.id % 9]"])
+def test_a_frame_that_cannot_fit_is_refused_before_it_is_made(rows):
+    def job(text):
+        return chunkwise.Source(f"import pandas as pd\ndef f(rows):\n    return len({text})", "f")
+
+    pd = pytest.importorskip("pandas")
+    columns = ["id", *"abcdefghijklm"]
+    with chunkwise.local(nodes=1, workers=1, job_memory_bytes="256M") as db:
+        table = db.load("t", pd.DataFrame(dict.fromkeys(columns, np.arange(700_000))), key="id")
+        with pytest.raises(chunkwise.LimitExceeded, match="line 3, a DataFrame of .* only the col"):
+            table.run(job(f"pd.DataFrame({rows})"))
+        assert table.run(job(f"pd.DataFrame({rows}[:50_000])")) == 50_000
