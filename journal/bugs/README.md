@@ -796,6 +796,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - promise-9: [The documents disagreed with each other](promise-9-documents-that-disagree.md)
 - [A segment's block could begin with an older version](bug-a-block-began-with-an-older-version.md)
 - [A limit of zero crashed a merge](bug-a-limit-of-zero-crashed-a-merge.md)
+- [A loop over a held collection that was also inside another variable crashed the driver](bug-a-loop-over-what-its-lowering-filled.md)
+- wrong-1751: [A dict that was made from a held list kept an earlier value of a key](wrong-1751-a-last-value-joined-across-rows.md)
 - [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
 - [`down` stopped nothing after the cluster's folder was moved](bug-down-missed-a-moved-cluster.md)
 - [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)

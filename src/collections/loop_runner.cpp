@@ -193,6 +193,8 @@ LoopRunner::Attempt LoopRunner::attempt(const Nest& nest, const KeySet& keys,
     return unlowered(nest, "it uses all of what it loops over");
   }
   auto lowered = lower(nest, strategy);
+  // It fills one that it finds inside a value.
+  if (source_ != nullptr && StandIn::of(source_->owner) == nullptr) return LowerAgain();
   if ((!lowered || lowered->index() != 0) && lessons_.reconsider(Mode::kSequential, true))
     return LowerAgain();
   if (!lowered) return Unsuited();

@@ -4,10 +4,30 @@
 
 #include "base/codec.h"
 #include "base/compression.h"
+#include "base/probe.h"
 #include "program/compare.h"
 #include "runtime/leaders.h"
 
 namespace chunkwise {
+namespace {
+
+// A sink with a limit writes runs only from the links where it has many calls. Two calls that the
+// others kept, once joined, would both come before any run between them. So all must write runs.
+void refuse_joins_across_runs(std::span<const SinkOptions> options, const Link& fused,
+                              std::span<const uint64_t> given) {
+  for (SinkIndex sink = 0; sink < options.size(); ++sink) {
+    if (options[sink].most_rows == UINT64_MAX || fused.calls[sink].size() == given[sink] ||
+        std::ranges::count(fused.runs, sink, &WrittenRun::sink) == 0) {
+      continue;
+    }
+    CW_PROBE("kept calls were joined across a run");
+    std::vector<SinkOptions> verdicts(options.size());
+    verdicts[sink].most_rows = 0;
+    throw misfit_of(verdicts, fused.calls, fused.records);
+  }
+}
+
+}  // namespace
 
 bool Link::rough() const {
   return std::ranges::any_of(calls, [](const CallTable& table) { return !table.rough.empty(); });
@@ -110,12 +130,14 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
   uint64_t ticks = 0;
   uint64_t records = 0;
   bool is_over = false;
+  std::vector<uint64_t> given(collectors.size());
   for (Link& link : chain) {
     records += link.records;
     const uint64_t offset = ticks;
     for (size_t i = 0; i < collectors.size(); ++i) {
       const CallTable table = std::move(link.calls[i]);
       collectors[i].absorb(table, offset);
+      given[i] += table.size();
       if (table.size() > 0) ticks = std::max(ticks, offset + table.ticks.back() + 1);
     }
     for (WrittenRun& written : link.runs) {
@@ -132,6 +154,7 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
   }
   check_sizes(options, fused.calls, records);
   CW_CHECK(!is_over);
+  refuse_joins_across_runs(options, fused, given);
   drop_stragglers(options, fused.calls);
   return fused;
 }

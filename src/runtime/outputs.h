@@ -48,8 +48,8 @@ struct Output {
   // link also keeps a copy of the first call with each, which adds nothing to a sum.
   std::vector<uint32_t> split_by;
 
-  // A link with fewer calls of the sink than this keeps them, and writes no run. Only for kAll,
-  // since a fold would join calls across the runs between them.
+  // A link with fewer calls of the sink than this keeps them, and writes no run. The sink must
+  // have a SinkOptions::most_rows, by which `fuse` knows not to join calls across a run.
   uint64_t least_rows = 0;
   // A link keeps its first and last call, whose groups may go on in its neighbours.
   bool keeps_ends = false;

@@ -104,3 +104,13 @@ def test_a_folded_call_keeps_a_field_apart_from_its_key(update):
 def test_random_regroupings_give_cpythons_answer():
     replayed = [random_regroupings.check_seed(seed) for seed in range(60)]
     assert replayed[-1] - replayed[0] >= 200
+
+
+def test_a_last_value_from_pieces_of_which_only_some_wrote_rows():
+    source = """
+        def job(txns):
+            rows = sorted((t.x, t.seq) for t in txns)
+            return {seq if 10 < x < 50 and seq % 2 else -1: seq for x, seq in rows}
+    """
+    for seed in range(5):
+        harness.check(source, tables.awkward(120, 2), seed=seed, cuts=(6, 12), thresholds=(64,))

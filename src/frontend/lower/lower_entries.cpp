@@ -70,7 +70,7 @@ void Lowerer::lower_entry() {
                 : entries_->part == EntryPart::kItems ? Operand::tuple({key, value})
                                                       : value);
   if (!entries_->write_back) return;
-  const std::string& name = StandIn::of(entries_->owner)->name();
+  const std::string& name = NativeType<StandIn>::of(entries_->owner.ptr()).name();
   const Place place = Place::fixed(shape.format.key ? py::object(py::dict()) : py::list());
   const Operand gathered = read_place(place, name);
   result_.new_entries = variable(place, name, nullptr);
