@@ -276,7 +276,7 @@ void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes) {
   Holding::threshold = entries;
   Holding::most_taken = memory_bytes / kBytesOfEntry;
   arm_memory_alarm(memory_bytes);
-  refuse_frames_over(HeldRemote::driver_memory);
+  refuse_frames_over(Holding::driver_memory);
 }
 
 JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send,

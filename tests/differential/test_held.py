@@ -125,3 +125,26 @@ def test_an_inlined_key_folds_one_container_and_logs_another():
     rows = [{"account": i // 4, "seq": i % 4} for i in range(300)]
     table = tables.Table({"account": "int", "seq": "int"}, ["account", "seq"], rows)
     assert check(source, table, cuts=[40], thresholds=[0]).passes
+
+
+@pytest.mark.parametrize("use", ["n += len(box[0])", "if n == 50: box[0].clear()"])
+@pytest.mark.parametrize(
+    "made",
+    [
+        "{t.big: t.x for t in txns}",
+        "{t.big for t in txns}",
+        "[t.big for t in txns]",
+        "sorted(t.big for t in txns)",
+    ],
+)
+def test_a_loop_that_also_reaches_its_collection_through_another(made, use):
+    source = f"""
+        def job(txns):
+            xs, n = {made}, 0
+            box = [xs]
+            for x in xs:
+                n += 1
+                {use}
+            return n
+    """
+    check(source, tables.awkward(120))

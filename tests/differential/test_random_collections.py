@@ -49,10 +49,3 @@ def test_lazy_iterators_and_sort_keys_see_changes_when_cpython_does():
 
 def test_a_reader_that_wants_little_sees_what_cpythons_would():
     assert sum("held" in outcome for outcome in outcomes_of(random_demands, 250)) >= 100
-
-
-def test_walks_whose_frontiers_are_also_inside_another_variable():
-    for seed in 592739122, 592739142:
-        source = random_walks.write(seed)
-        assert "box = [frontier]" in source
-        random_walks.check(source, seed)

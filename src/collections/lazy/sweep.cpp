@@ -99,7 +99,9 @@ class SweepStream final : public RecordStream, Sweep {
       owner().build();
     }
     keys_ = {};
-    held_ = std::shared_ptr(StandIn::of(rest.owner)->remote())->open(rest);
+    // Lowering the loop may have filled it.
+    if (const StandIn* const held = StandIn::of(rest.owner))
+      held_ = std::shared_ptr(held->remote())->open(rest);
     if (held_) return;
     at_hand_ = py::iter(real_object(NativeType<StandInView>::make(rest), "a loop over it"));
     LoopRunner(recipe()->context()).go_without_pass(asker);
