@@ -281,5 +281,6 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [The last check of release 0.4](last-check-of-0-4.md)
 - [Generating jobs where mechanisms meet](mixed-jobs.md)
 - [The speed of releases 0.1 and 0.2](figures-of-0-1-and-0-2.md)
+- [The figures of releases 0.4 and 0.5](figures-of-0-4-and-0-5.md)
 - [Single runs on the way to 0.4](runs-of-0-4.md)
 - [Weaker promises and contradictions in release 0.4](promises-of-0-4.md)

@@ -4,7 +4,7 @@
 
 The simulator showed that no fault adds 1 s to a round, but it has no Python client. A client's own
 patience, 0.85 s, comes on top of whatever the next node then waits for. `bench/fault_waits.py`
-measures the sum; its figures are in [the benchmark](../docs/internals/benchmark.md#waits-during-faults).
+measures the sum; its figures are in [those of 0.4](figures-of-0-4-and-0-5.md#waits-during-faults-on-one-machine).
 
 ## Waiting twice for one node
 

@@ -1,7 +1,7 @@
 # Keeping 1,000 nodes away from the commit log
 
 **Problem.** On 990 machines [the log collapsed](thousand-machines.md#the-log-collapsed-at-1000) when all nodes joined, and again when all staged a load. It did
-not recover when the load was taken away. The simulator had counted those messages but charged nothing for them, so it could not show that. Current figures are in [scale](../docs/scale.md#in-the-simulator).
+not recover when the load was taken away. The simulator had counted those messages but charged nothing for them, so it could not show that. Later figures are in [those of 0.4](figures-of-0-4-and-0-5.md#in-the-simulator).
 
 ## Making it happen again
 

@@ -73,7 +73,7 @@ Afterwards, 64 machines compare this build with release 0.3 on the same batch, a
 
 ### The score
 
-1,000 machines were refused again, so it ran on 498 others. [Scale](../docs/scale.md) has the figures. `batch6` ran at 27 to 29 jobs a second with a p99 of 7 to 9 s, and none of its 4,061 jobs failed.
+1,000 machines were refused again, so it ran on 498 others. [The record of 0.4](figures-of-0-4-and-0-5.md#separate-machines) has the figures. `batch6` ran at 27 to 29 jobs a second with a p99 of 7 to 9 s, and none of its 4,061 jobs failed.
 Its mean job costs a node's workers 13 ms, where `batch5`'s cost 8 or 9. No job stands out: the worst had 4% of all the waiting.
 
 **Writes were much worse than in the earlier runs**, whose p99 was mostly 0.1 to 0.3 s. The fixed mix without `account_rank` also fell from 84 jobs a second to 68, though with it the rate was level. Under that mix the leader withheld credit, which it had not done before.

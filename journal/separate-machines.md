@@ -2,7 +2,7 @@
 
 Everything before had run in the simulator, or as processes on one machine. These runs were on one-core
 virtual machines whose traffic goes through tunnels, and whose speeds differ by a factor of two. Current
-figures are in [scale](../docs/scale.md) and [checking](runs-of-0-4.md#the-history-checker).
+figures are in [those before 0.4](machines-before-0-4.md) and [checking](runs-of-0-4.md#the-history-checker).
 
 ## A power cut that the cluster did not come back from
 
@@ -90,7 +90,7 @@ addition failed to start, as did most replacements. That is why the sizes run fr
 ## The wide set on 128 machines
 
 The first run of the wide set on separate machines, with the build of `17a289e`: 128 one-core nodes, default settings, 160 million payments, 32,000 records
-written a second, and the `tuning` batch only. [Scale](../docs/scale.md#the-wide-set-on-128-machines) has the table. The everyday mix did 5.3 jobs a second against a target of 50.
+written a second, and the `tuning` batch only. [The record before 0.4](machines-before-0-4.md) has the table. The everyday mix did 5.3 jobs a second against a target of 50.
 
 The order was: six jobs for checking, each job alone (200 s), 40 s of 10 arrivals a second, five idle minutes, then 30 s of the everyday mix and straight on 30 s of
 month-end, both with 40 in flight. Writes grew the table by about 6%. Thirty seconds is short for jobs this slow, and month-end began with everyday jobs still running, so both rates are rough.

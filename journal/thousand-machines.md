@@ -1,7 +1,7 @@
 # From 107 machines to 1,000
 
 [The first runs](separate-machines.md) left throughput falling with size: 85, 67 and 40 jobs a second on 30, 77 and 107 one-core machines, though a job
-cost only 6 to 9 ms of each core. Current figures are in [scale](../docs/scale.md). Every number here is one run, and other work went into the builds between runs.
+cost only 6 to 9 ms of each core. Current figures are in [the manual](../docs/figures.md). Every number here is one run, and other work went into the builds between runs.
 
 ## A round waits for its slowest holder
 

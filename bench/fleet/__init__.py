@@ -1,4 +1,4 @@
-"""The benchmark for a cluster of separate machines. See docs/scale.md.
+"""The benchmark for a cluster of separate machines. See docs/internals/benchmark.md.
 
 Each machine runs its part of one plan by the wall clock, and none talks to another but through the
 cluster. Their logs are then put in one folder.

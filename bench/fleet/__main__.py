@@ -1,4 +1,4 @@
-"""The command line: python3 -m fleet COMMAND. See docs/scale.md."""
+"""The command line: python3 -m fleet COMMAND. See docs/internals/benchmark.md."""
 
 import argparse
 import contextlib

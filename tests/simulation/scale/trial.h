@@ -17,7 +17,7 @@ struct TrialOptions {
   StoreSettings store;
   BalanceSettings balance;
   int starts = 1000;      // Of nodes, a second.
-  double slowness = 1;    // Of the machines, against those of docs/scale.md.
+  double slowness = 1;    // Of the machines, against those of docs/figures.md.
   double unevenness = 1;  // The slowest machine against the fastest.
   double job_ms = 0;      // What a job's pieces take of each core.
   double burst = 4;       // Times the usual writes.
