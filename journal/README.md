@@ -124,6 +124,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [Repairs and float sums across many pieces](repair-rounds.md)
 - [Float sums with one scan](kept-addends.md)
 - [Float addends that grew with the cluster](addends-at-scale.md)
+- [Sums of several types in one sink](named-sums.md)
 - [Groups that open and close, in place of lists and boxes](closing-groups.md)
 - [State at keys that the leading key determines](local-keys.md)
 - [Local keys were never local at scale](shared-keys.md)

@@ -331,6 +331,13 @@ bool Terms::always_there(const Term* slot) const {
 }
 
 bool Terms::may_be_equal(const Term* parent, const Term* key, const Term* other_key) const {
+  if (key->is(Op::kMakeTuple) && other_key->is(Op::kMakeTuple) &&
+      (object_kinds(parent) & ~kDicts) == 0) {
+    return std::ranges::equal(key->parts, other_key->parts, [&](const Term* a, const Term* b) {
+      return a->form != Form::kConstant || b->form != Form::kConstant ||
+             may_be_one_key(a->code.constant, b->code.constant, loop_.program.classes);
+    });
+  }
   if (key->form != Form::kConstant || other_key->form != Form::kConstant) {
     return (families_of(key) & families_of(other_key)) != 0;
   }

@@ -61,7 +61,8 @@ class SinkWriter {
       const Update& update = *sites_[i].update;
       if (is_fused_[i]) continue;
       size_t like = 0;
-      while (is_fused_[like] || !handlers_[like].is_like(handlers_[i])) {
+      while (is_fused_[like] || !handlers_[like].is_like(handlers_[i]) ||
+             kinds_added(like) != kinds_added(i)) {
         ++like;
       }
       sinks[i] = like < i ? sinks[like] : add_sink(loop, handlers_[i]);
@@ -88,6 +89,18 @@ class SinkWriter {
   }
 
  private:
+  // By the site's whole family. Each kind of sum is quick only in a sink without the others.
+  Kinds kinds_added(size_t index) const {
+    Kinds kinds = 0;
+    for (const Site& site : sites_) {
+      if (site.family != sites_[index].family || site.update->action != Action::kSum) continue;
+      for (const Term* addend : site.update->operands) {
+        kinds |= addend->type.kinds & (kFloat | kDecimal | kTimedelta);
+      }
+    }
+    return kinds;
+  }
+
   // An entry's creation is left to the handler of the update that always follows it.
   void fuse() {
     for (size_t i = sites_.size(); i-- > 0;) {

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "analysis/infer/inferrer.h"
 #include "analysis/liveness.h"
+#include "base/optimisation.h"
 #include "program/compare.h"
 #include "transform/nested_cells.h"
 #include "transform/normalize/simplify.h"
@@ -83,6 +85,56 @@ bool split_record(Loop& loop, const Inference& inference, VariableIndex variable
     } else {
       out.move(use.instruction->result, out.load(part->second));
     }
+  });
+  return true;
+}
+
+// The variables in a key, or among its items, that always hold one str or int.
+IndexSet names_in(const Loop& loop, const Inference& inference,
+                  const std::vector<const Instruction*>& definitions, Register key) {
+  IndexSet names;
+  const Instruction* const source = definitions[key];
+  if (source == nullptr) return names;
+  if (source->op == Op::kMakeTuple) {
+    for (const Register item : source->arguments) {
+      names.merge(names_in(loop, inference, definitions, item));
+    }
+  } else if (source->op == Op::kLoad && !inference.written.contains(source->index)) {
+    const Kind kind = loop.facts[source->index].value.kind();
+    if (kind == Kind::kStr || kind == Kind::kInt) names.insert(source->index);
+  }
+  return names;
+}
+
+// Sums under keys that may be equal share a sink, and one with both floats and Decimals can only
+// list its addends. So the names of such sums become constants. Other keys stay variables, so that
+// the same native code serves any values of them.
+bool spell_out_names(Loop& loop, const Inference& inference) {
+  const auto definitions = sole_definitions(loop.body());
+  IndexSet names;
+  std::set<std::pair<Kinds, Kinds>> additions;
+  for_each_instruction(loop.body().body, [&](const Instruction& store) {
+    const Instruction* const sum =
+        store.op == Op::kSetItem ? definitions[store.arguments[2]] : nullptr;
+    if (sum == nullptr || (sum->op != Op::kBinary && sum->op != Op::kInPlace) ||
+        !among(sum->name, {Operation::kPlus, Operation::kMinus})) {
+      return;
+    }
+    const Behaviour& behaviour = inference.of(*sum);
+    const IndexSet own = names_in(loop, inference, definitions, store.arguments[1]);
+    if (own.empty() || !behaviour.reached || behaviour.result.only(kWhole)) return;
+    names.merge(own);
+    additions.emplace(behaviour.arguments[0].kinds, behaviour.arguments[1].kinds);
+  });
+  if (additions.size() < 2 || !CW_OPTIMISE("named_sums")) return false;
+  rewrite(loop.body(), loop.body().body, [&](Instruction& load, Builder& out) {
+    if (load.op != Op::kLoad || !names.contains(load.index)) return false;
+    if (load.result == kNoRegister) return true;
+    // Reading a number tells the cache of plans that this one depends on it.
+    const Value& name = loop.facts[load.index].value;
+    out.move(load.result,
+             out.constant(name.kind() == Kind::kInt ? Value::integer(name.number()) : name));
+    return true;
   });
   return true;
 }
@@ -208,12 +260,12 @@ void normalize(Loop& loop) {
     }
     if (!promote_privates(loop, inference.rebound - inference.captured) &&
         !reuse_branches(loop, inference) && !skip_key_views(loop, inference) &&
-        !split_records(loop, inference) && !freeze_defaultdicts(loop, inference) &&
-        !test_before_lookups(loop, inference) && !freeze_keys(loop, inference) &&
-        !spell_out_updates(loop, inference) && !separate_choices(loop, inference) &&
-        !spell_out_walks(loop, inference) && !test_for_none(loop, inference) &&
-        !recompute_memos(loop, inference) && !create_by_setdefault(loop, inference) &&
-        !read_held(loop, inference)) {
+        !spell_out_names(loop, inference) && !split_records(loop, inference) &&
+        !freeze_defaultdicts(loop, inference) && !test_before_lookups(loop, inference) &&
+        !freeze_keys(loop, inference) && !spell_out_updates(loop, inference) &&
+        !separate_choices(loop, inference) && !spell_out_walks(loop, inference) &&
+        !test_for_none(loop, inference) && !recompute_memos(loop, inference) &&
+        !create_by_setdefault(loop, inference) && !read_held(loop, inference)) {
       return;
     }
   }
