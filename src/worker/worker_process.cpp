@@ -210,7 +210,8 @@ class WorkerProcess {
 
 void serve_as_worker(Pipe& node, const Fork& order, const Confine& confine) {
   if (!order.is_shared) confine();
-  WorkerProcess process(node, order, confine);
+  // Never destroyed, as its checkpoint's segments are read-only.
+  static WorkerProcess& process = *new WorkerProcess(node, order, confine);
   while (true) {
     std::visit(process, decode<ToWorker>(node.receive_now()));
     note_progress();

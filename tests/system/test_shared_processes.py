@@ -10,11 +10,12 @@ import os
 import platform
 import re
 import secrets
+import signal
 from pathlib import Path
 
 import pytest
 from ledgers import probe
-from local_cluster import wait_until
+from local_cluster import children, name_and_state, wait_until
 
 import chunkwise
 from chunkwise.packing import expectation
@@ -201,6 +202,25 @@ def test_a_worker_with_a_tables_records_serves_only_its_readers(scene):
     scene.newcomer().run(MATCHES, word=word)
     (used,) = [pid for pid in scene.cluster.processes(0) if has_in_memory(pid, word)]
     assert used != theirs and not has_in_memory(used, secret)
+
+
+def test_a_worker_that_is_let_go_does_not_crash(scene):
+    scene.table("closed")
+    db = chunkwise.connect(scene.cluster.folder, token=scene.db.users.add("ann"))
+    scene.newcomer("closed").run(MATCHES, word="")
+    for pid in scene.shared("cw-worker"):  # The next has the table in its checkpoint.
+        os.kill(pid, signal.SIGKILL)
+    scene.db.users.grant("ann", "read", "closed")
+    db.table("closed").run(MATCHES, word="")
+    (pid,) = scene.shared("cw-worker")
+    (zygote,) = children(scene.cluster.nodes[0]["pid"])
+    os.kill(zygote, signal.SIGSTOP)  # Or it might kill the worker first.
+    try:
+        scene.db.users.grant("ann", "none", "closed")
+        wait_until(lambda: name_and_state(pid)[1] == "Z")
+        assert os.WIFEXITED(int(Path(f"/proc/{pid}/stat").read_text().split()[-1]))
+    finally:
+        os.kill(zygote, signal.SIGCONT)
 
 
 def test_a_user_who_loses_a_right_never_gets_that_tables_worker_again(scene):
