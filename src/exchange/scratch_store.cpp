@@ -148,6 +148,14 @@ uint64_t ScratchStore::resident_bytes(const SpaceId& space) const {
   return found == jobs_.end() ? 0 : found->second->account()->load();
 }
 
+uint64_t ScratchStore::resident_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [space, job] : jobs_) {
+    bytes += job->account()->load();
+  }
+  return bytes;
+}
+
 bool ScratchStore::is_busy_with(const SpaceId& space) const {
   const auto found = jobs_.find(space);
   return found != jobs_.end() && found->second->is_busy();

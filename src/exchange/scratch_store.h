@@ -54,6 +54,7 @@ class ScratchStore {
   Task<ImagePtr> open_broadcast(Inventory inventory, Broadcast broadcast);
 
   uint64_t resident_bytes(const SpaceId& space) const;
+  uint64_t resident_bytes() const;
   // Whether it is dealing or sorting that job's rows.
   bool is_busy_with(const SpaceId& space) const;
   // Whether it has files of a job that its driver does not confirm to be running.

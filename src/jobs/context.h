@@ -58,6 +58,7 @@ struct Context {
   uint64_t bytes_in_node(const exchange::SpaceId& job) const {
     return results.bytes_of(job) + scratch.resident_bytes(job);
   }
+  uint64_t bytes_in_node() const { return results.bytes() + scratch.resident_bytes(); }
 
   // With less room on its disk, a node makes no page files (worker/page_file.h).
   uint64_t room_for_page_files() const {

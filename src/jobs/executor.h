@@ -35,6 +35,7 @@ struct JobMemory {
   std::function<uint64_t()> in_node = [] { return 0; };
   Thrift thrift = Thrift::kNone;
   Time began;  // When the node is full, later jobs give way.
+  std::function<uint64_t()> of_all_in_node = [] { return 0; };  // Other jobs' too.
 };
 
 struct MachineCode {

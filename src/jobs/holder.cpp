@@ -408,7 +408,8 @@ Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& 
 JobMemory HolderRole::memory_of(const Work& work) const {
   const exchange::SpaceId& space = work.round.source.inventory.space;
   return {space, [this, &space] { return context_.bytes_in_node(space); },
-          work.round.is_paged ? Thrift::kPages : Thrift::kNone, work.demand.job_began};
+          work.round.is_paged ? Thrift::kPages : Thrift::kNone, work.demand.job_began,
+          [this] { return context_.bytes_in_node(); }};
 }
 
 void HolderRole::update_claim(Work& work) const {

@@ -55,7 +55,7 @@ class Reader final : public JobLink {
   exchange::Space& space() override { return *space_; }
   JobMemory memory() override {
     return {space_->id(), [this] { return context_.bytes_in_node(space_->id()); }, thrift_,
-            point_.started};
+            point_.started, [this] { return context_.bytes_in_node(); }};
   }
   void drop_runs() override {
     copied_runs_.clear();

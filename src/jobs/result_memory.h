@@ -34,6 +34,7 @@ class ResultMemory {
   ResultMemory(Env& env, uint64_t job_memory_bytes)
       : env_(env), job_memory_bytes_(job_memory_bytes) {}
 
+  uint64_t bytes() const { return total_; }
   uint64_t bytes_of(const exchange::SpaceId& job) const;
 
  private:

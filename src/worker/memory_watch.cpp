@@ -19,6 +19,10 @@ constexpr Duration kIdleInterval = 200ms;
 constexpr uint64_t kLargeDivisor = 32;
 // The memory of a job that has ended takes a moment to come back.
 constexpr Duration kRivalLingers = 1s;
+// If the node itself keeps too much for this long, it is not merely flushing or freeing.
+constexpr Duration kLongestWaitAlone = 4s;
+// Each round tells a holder its job's age anew.
+constexpr Duration kErrorOfAge = 500ms;
 constexpr size_t kSmallJobsSpared = 2;
 
 }  // namespace
@@ -51,6 +55,13 @@ void MemoryWatch::Seat::take(Nursery::Child& child, bool fresh) {
   child_ = &child;
   fresh_ = fresh;
   verdict_ = Verdict::kNone;
+  lacked_room_ = false;
+}
+
+std::string MemoryWatch::Seat::remark() const {
+  if (!lacked_room_) return "";
+  return fmt::format("; also, node {} had no more of its node_memory_bytes ({} MiB) to give it",
+                     watch_.env_.address(), watch_.env_.memory().limit() >> 20);
 }
 
 void MemoryWatch::Seat::leave() {
@@ -71,10 +82,10 @@ MemoryWatch::MemoryWatch(Env& env, Nursery& nursery, uint64_t job_limit, Spares 
   tasks_.spawn(release_when_tight());
 }
 
-Error MemoryWatch::too_large() const {
+Error MemoryWatch::too_large(std::string_view remark) const {
   return {ErrorCode::kOutOfMemory,
-          "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
-          job_limit_ >> 20, env_.address()};
+          "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it{}",
+          job_limit_ >> 20, env_.address(), remark};
 }
 
 Error MemoryWatch::crowded_out() const {
@@ -187,15 +198,27 @@ void MemoryWatch::check_node() {
   while (staying > budget.full_bytes()) {
     Job* const victim = choose_victim();
     if (victim == nullptr) break;
-    // Waiting would not help a job that has had the node nearly to itself.
-    const bool is_alone = victim->bytes > budget.limit() / 3 &&
-                          budget.reserved() + budget.yielding() < budget.limit() / kLargeDivisor &&
-                          env_.now() - victim->rival_seen > kRivalLingers;
+    const bool fails = is_alone(*victim);
     // It fails for what it has, and not for what it may take.
-    if (is_alone && staying - std::min(staying, growth) <= budget.full_bytes()) break;
+    if (fails && staying - std::min(staying, growth) <= budget.full_bytes()) break;
     staying -= std::min(staying, victim->largest->child_->resident_bytes());
-    condemn_largest(*victim, /*is_crowded_out=*/!is_alone);
+    victim->largest->lacked_room_ = fails;
+    condemn_largest(*victim, /*is_crowded_out=*/!fails);
   }
+}
+
+bool MemoryWatch::is_alone(const Job& job) {
+  const MemoryBudget& budget = env_.memory();
+  const uint64_t little = budget.limit() / kLargeDivisor;
+  const Time now = env_.now();
+  if (budget.reserved() + budget.yielding() >= little || now - job.rival_seen <= kRivalLingers)
+    return false;
+  if (job.bytes > budget.limit() / 3) return true;
+  // Other jobs may have rows or results here, and no process.
+  const JobMemory& memory = job.memory();
+  if (!is_large(job) || memory.of_all_in_node() >= memory.in_node() + little) return false;
+  if (abs(std::exchange(lone_job_, memory.began) - memory.began) > kErrorOfAge) lone_since_ = now;
+  return now - lone_since_ > kLongestWaitAlone;
 }
 
 // Half of the room, as the last allowances still hold between a measurement and this.

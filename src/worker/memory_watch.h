@@ -46,6 +46,8 @@ class MemoryWatch {
 
     // Why the child was killed, if it was.
     Verdict verdict() const { return verdict_; }
+    // What to add to the error of a job that was too large for its node, though within its limit.
+    std::string remark() const;
 
    private:
     friend class MemoryWatch;
@@ -58,11 +60,12 @@ class MemoryWatch {
     bool fresh_ = false;
     Verdict verdict_ = Verdict::kNone;
     Time judged_;
+    bool lacked_room_ = false;
   };
 
   MemoryWatch(Env& env, Nursery& nursery, uint64_t job_limit, Spares spares);
 
-  Error too_large() const;
+  Error too_large(std::string_view remark = "") const;
   Error crowded_out() const;
 
  private:
@@ -90,6 +93,8 @@ class MemoryWatch {
   void check_jobs();
   void check_node();
   void allow_growth();
+  // Waiting would not help it.
+  bool is_alone(const Job& job);
   // Null if nothing can help.
   Job* choose_victim();
   void condemn_largest(Job& job, bool is_crowded_out) const;
@@ -104,6 +109,9 @@ class MemoryWatch {
   Signal job_came_;
   Time looked_around_;
   Time large_job_seen_;
+  // The last job that found no room though it had no rival: when it began, and since when.
+  Time lone_job_;
+  Time lone_since_;
   TaskGroup tasks_{Priority::kUrgent};
 };
 

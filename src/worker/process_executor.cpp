@@ -313,6 +313,7 @@ class ProcessExecutor final : public Executor {
     if (is_gone && verdict == MemoryWatch::Verdict::kCrowdedOut) throw memory_.crowded_out();
     if (is_gone && verdict != MemoryWatch::Verdict::kNone)
       outcome = Result<Ending>(std::make_exception_ptr(memory_.too_large()));
+    add_to_shortage(outcome, seat.remark());
     if (is_paged) name_a_short_page_file(outcome, driver->page_bytes());
     // Unless it is gone, it has said what is too large, or has finished in time.
     if (verdict != MemoryWatch::Verdict::kNone) co_return outcome.take();
@@ -329,9 +330,13 @@ class ProcessExecutor final : public Executor {
   void name_a_short_page_file(Result<Ending>& outcome, uint64_t bytes) const {
     const uint64_t full = full_page_file_bytes(settings_);
     if (bytes >= full) return;
-    const std::string cause =
+    add_to_shortage(
+        outcome,
         fmt::format("; also, the disk of node {} could give its page file only {} of {} MiB",
-                    env_.address(), bytes >> 20, full >> 20);
+                    env_.address(), bytes >> 20, full >> 20));
+  }
+
+  static void add_to_shortage(Result<Ending>& outcome, std::string_view cause) {
     if (!outcome.ok() && outcome.error().code() == ErrorCode::kOutOfMemory) {
       outcome = Result<Ending>(std::make_exception_ptr(
           Error(ErrorCode::kOutOfMemory, "{}{}", outcome.error().what(), cause)));

@@ -246,7 +246,7 @@ Task<PieceResult> WorkerPool::run(PieceTask task, Interpreter interpreter) {
     co_await seat.wait_for_turn();
     Result<PieceResult> result = co_await attempt(run_once(task, interpreter, seat));
     if (result.ok() || seat.verdict() == Verdict::kNone) co_return result.take();
-    if (seat.verdict() == Verdict::kTooLarge) throw memory_.too_large();
+    if (seat.verdict() == Verdict::kTooLarge) throw memory_.too_large(seat.remark());
     if (seat.verdict() != Verdict::kCrowdedOut) continue;
     if (crowdings == kMostCrowdings) throw memory_.crowded_out();
     co_await env_.sleep(kFirstPause * (1 << crowdings++));

@@ -134,6 +134,30 @@ def test_a_job_that_can_never_fit_is_told_so_at_its_first_start(cluster):
     assert table.run(total) == 1
 
 
+def needs_its_dict_whole(rows):
+    numbers = {}
+    for r in rows:
+        numbers[str(r.n).ljust(100)] = r.n
+    numbers.popitem()
+    return len(numbers)
+
+
+@pytest.mark.bursts
+def test_a_lone_job_that_does_not_fit_beside_its_node_is_not_put_off_for_ever(start_cluster):
+    cluster = start_cluster(1, workers=2, node_memory_bytes="256M", hold_above=32_000)
+    table = cluster.connect().create_table("numbers", {"n": "int", "text": "str"}, "n")
+    for first in range(30):
+        table.write([{"n": n, "text": f"{n:040}"} for n in range(first, 600_000, 30)])
+    for _ in range(3):  # The node keeps their results.
+        wait_until(table.submit(lambda rows: "x" * (8 << 20)).done)
+    try:
+        answer = table.submit(needs_its_dict_whole, timeout=180).result()
+    except chunkwise.LimitExceeded as error:
+        assert "needs more than job_memory_bytes" in str(error)
+    else:
+        assert answer == 599_999 and probe(cluster, "worker.paged") > 0
+
+
 def test_one_huge_entry_does_not_swell_the_node(cluster):
     def longest_group(rows):
         groups = {}
