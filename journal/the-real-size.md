@@ -59,7 +59,7 @@ Only the first and the offers were measured again. On 1,000 one-core nodes the t
 
 ## What is left
 
-- **A zone's return.** Hardly any node had rejoined after 2 s: each member gives out one layout in 1.2 s. The simulated writers pick any running node, and wait 2 s for one that has not joined. I take that for the cause of their stall, but did not confirm it. Look here first.
+- **A zone's return.** Hardly any node had rejoined after 2 s: each member gives out one layout in 1.2 s. The simulated writers pick any running node, and wait 2 s for one that has not joined. That is [the cause of their stall](bugs/hang-1723-writes-wait-at-a-zone-that-returns.md).
 - **A lost zone.** Credit was withheld in its second to fourth seconds, which halved writes in one of them; the cause was not traced. With two of five voters gone, one follower serves the whole feed at 92% of its thread. Every heartbeat's answer lists 2,667 suspects twice.
   By arithmetic the log then keeps 0.6 MB more of chunks' descriptions each second, up to 1/64 of its memory, and saving its state encodes them on the loop.
 - **Doubling.** Every node decodes every move, which is too much to simulate at this size. By arithmetic the followers can feed 2,000 moves a second to 500 relays. A tree for the feed would lift that, and relieve the followers of one-core clusters, which are 70% busy.

@@ -143,5 +143,7 @@ These have had no second reader.
 - **Rounds of 33 s under cuts** pass their bound of 2 on the test's seed. Two of 16 runs over eight seeds took 2.9 and 3.9 times their usual time, and three were over the bound before hang-520 was fixed.
   Moving an unrelated timer gave 3.5 on the test's own seed, with restarts: that job lost its state before its first checkpoint.
 - **`test_a_slow_cell_does_not_swamp_itself`** failed on the day that it was written, and is now an expected failure of hang-1620: see [slow cells](slow-cells.md#one-seed-misled).
+  A second reader (a model) has since run it: seeds 1 to 7 give the recorded figures, and 8 to 10 give 5.2, 4.0 and 5.4 s. The change is weaker, and says so. But the median let two seeds of five go back to the 12 s of before unseen, so each must now stay below that.
+  Whether a merge made the test's own seed worse is still not known.
 - **`test_jobs_that_fit_only_one_at_a_time_all_finish[hoards_in_the_driver]`** failed in two of three runs of all cluster tests: the node and its processes reached 527 and 519 MiB of 512. The test is unchanged.
   That was [hang-1720](bugs/hang-1720-a-late-look-let-jobs-pass-the-budget.md), which is fixed in the product.

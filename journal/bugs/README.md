@@ -575,6 +575,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1482: Nothing is balanced while a zone is silent](hang-1482-no-balance-while-a-zone-is-silent.md)
 - [hang-1033: A leader on a slow link kept its post](hang-1033-a-leader-on-a-slow-link.md)
 - [hang-1620: A slow cell holds writes up for over 2 s (open)](hang-1620-a-slow-cell-swamped-itself.md)
+- [hang-1722: A lone job was put off until its timeout](hang-1722-a-lone-job-was-put-off-for-ever.md)
+- [hang-1723: Writes wait at the nodes of a zone that returns (open)](hang-1723-writes-wait-at-a-zone-that-returns.md)
 - [hang-1621: A new leader doubted every node that had many replicas](hang-1621-a-new-leader-doubted-every-node.md)
 - [hang-1622: A new copy fetched from the holder of every chunk](hang-1622-a-new-copy-fetched-every-chunk.md)
 - [hang-1034: Cutting some of the leader's connections stalled writes for 6 s](hang-1034-stuck-connections.md)
@@ -779,6 +781,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 ## Other causes
 
+- bug-1724: [A shared worker crashed as it left](bug-1724-a-worker-crashed-as-it-left.md)
 - bug-1721: [The balancer threw on a copy to a node that had left](bug-1721-a-copy-to-a-node-that-had-left.md)
 - wrong-1340: [An inline `pairwise` took its first item too early](wrong-1340-pairwise-took-an-item-too-early.md)
 - wrong-1580: [A `Counter` whose method was replaced after its loop had only its leaders](wrong-1580-a-counter-patched-after-its-loop.md)

@@ -24,6 +24,7 @@ def longest_write(arguments: str) -> float:
 def test_a_slow_cell_usually_recovers() -> None:
     runs = [SLOW_CELL, *(f"{SLOW_CELL} --seed {seed}" for seed in range(2, 6))]
     assert statistics.median(map(longest_write, runs)) < 6
+    assert max(map(longest_write, runs)) < 12
 
 
 @pytest.mark.known_issue("hang-1620", raises=AssertionError)
@@ -34,3 +35,10 @@ def test_a_slow_cell_does_not_swamp_itself() -> None:
 @pytest.mark.known_issue("hang-1620", raises=AssertionError)
 def test_a_slow_cell_holds_no_write_up_for_two_seconds() -> None:
     assert longest_write(SLOW_CELL) < 2
+
+
+@pytest.mark.known_issue("hang-1723", raises=AssertionError)
+def test_a_zone_that_returns_holds_no_write_up_for_two_seconds() -> None:
+    cluster = "--share-layouts --ranges-per-node 100 --keep-ranges --domains 3 --slowness 0.1"
+    traffic = "--batches 100 --batch-records 20 --jobs 0 --patience 2 --warm --stretch 0.3"
+    assert longest_write(f"400 lose-zone --seconds 1 --starts 4000 {cluster} {traffic}") < 2
