@@ -76,4 +76,6 @@ The check had failed once each for the shared cluster, after `test_word_paramete
 
 - In the last, each node described its 1,200 shares for the web page in one turn, of 15 to 27 ms. It now lets others in every 2 ms.
 - In `test_word_parameters.py` no node had a turn of over 6 ms. Its cluster is the shared one, whose figure is the longest since it started, so any earlier test of that process may have caused it.
+- Over the 1,400 tests that use only the shared cluster, its longest turn was a trim, of 18 ms on all three nodes: it looked every parked range up for every kept chunk. It now sorts them by table once, and was not among the long turns of a second run.
+- Next come removing many segments' files at once (11 to 19 ms), and settling many replicas (up to 12). Both were left as they are. No turn came near 50 ms, so that these were the failures' causes is likely and not shown.
 - A wrong guess: a starting node reads the whole standard library, which takes 14 to 19 ms. But that is before its loop runs, and is not counted.

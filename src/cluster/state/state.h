@@ -294,7 +294,7 @@ class ClusterState final : public StateMachine {
   void check_trim(const Trim& trim) const;
   Epoch safe_trim_epoch(const Trim& trim) const;
   void park(const Trim& trim);
-  bool is_for_parked_range(const CommittedChunk& chunk) const;
+  void keep_only_for_parked(std::vector<CommittedChunk>& chunks) const;
   void finish_load(const FinishLoad& finish, CommandResult& result);
   void check_fence(const TableInfo& table, const LoadFence& fence) const;
   void note_write(TableId table, bool is_load, bool may_delete = true);

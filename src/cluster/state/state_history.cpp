@@ -154,7 +154,7 @@ void ClusterState::run(const Trim& trim, CommandResult& /*result*/) {
   } else {
     kept.insert(kept.end(), trim.kept.begin(), first_after(trim.kept, through));
   }
-  std::erase_if(kept, [&](const CommittedChunk& chunk) { return !is_for_parked_range(chunk); });
+  keep_only_for_parked(kept);
   chunks.erase(chunks.begin(), first_after(chunks, through));
   chunks.insert(chunks.begin(), kept.begin(), kept.end());
   writes_.changes.erase(writes_.changes.begin(), first_after(writes_.changes, through));
@@ -225,12 +225,20 @@ void ClusterState::park(const Trim& trim) {
   change_layout(std::move(change));
 }
 
-bool ClusterState::is_for_parked_range(const CommittedChunk& chunk) const {
-  return std::ranges::any_of(layout_.parked(), [&](RangeId id) {
-    const Range& range = *layout_.range(id);
-    auto bounds = chunk.info.bounds.find(range.table);
-    return chunk.epoch > *range.parked_after && bounds != chunk.info.bounds.end() &&
-           bounds->second.overlaps(range.keys);
+void ClusterState::keep_only_for_parked(std::vector<CommittedChunk>& chunks) const {
+  if (chunks.empty()) return;
+  std::map<TableId, std::vector<const Range*>> parked;
+  for (const RangeId id : layout_.parked()) {
+    const Range* range = layout_.range(id);
+    parked[range->table].push_back(range);
+  }
+  std::erase_if(chunks, [&](const CommittedChunk& chunk) {
+    return std::ranges::none_of(chunk.info.bounds, [&](const auto& bounds) {
+      const auto ranges = parked.find(bounds.first);
+      return ranges != parked.end() && std::ranges::any_of(ranges->second, [&](const Range* range) {
+               return chunk.epoch > *range->parked_after && bounds.second.overlaps(range->keys);
+             });
+    });
   });
 }
 
