@@ -87,6 +87,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1037: An imported helper brings a large result to the driver](hang-1037-an-imported-helper-gathers-a-result.md)
 - [wrong-1503: Entries that started from one object all got the grand total](wrong-1503-entries-that-start-from-one-object.md)
 - [wrong-1500: A loop over a constant set went in another order](wrong-1500-a-loop-over-a-constant-set.md)
+- [wrong-1811: An unused lookup of a signalling NaN does not raise](wrong-1811-an-unused-lookup-of-a-signalling-nan.md)
 
 ## A name or value changed as it travelled
 
@@ -567,6 +568,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [promise-873: A job whose disk had no room for its page file was told only of the memory limit](promise-873-a-short-page-file-was-not-named.md)
+- [wrong-1810: Some calls with wrong arguments raise another message](wrong-1810-messages-of-calls-with-wrong-arguments.md)
 
 ## Slow was taken for dead, or a wait had no end
 

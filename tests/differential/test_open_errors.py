@@ -1,0 +1,40 @@
+"""Errors of faulty jobs that are not yet CPython's (docs/known-issues.md)."""
+
+import pytest
+import tables
+from harness import check
+
+TABLE = tables.awkward(120)
+
+
+@pytest.mark.known_issue("wrong-1810", raises=AssertionError)
+@pytest.mark.parametrize(
+    "call",
+    [
+        "list(groups.items(None))",
+        "functools.reduce((t.small for t in txns), operator.add)",
+        "[i for i, t in enumerate(1, txns)]",
+    ],
+)
+def test_message_of_a_call_with_wrong_arguments(call):
+    source = f"""
+        import collections, functools, operator
+        def job(txns):
+            groups = collections.defaultdict(list)
+            for t in txns:
+                groups[t.big % 40].append(t.seq)
+            return {call}
+    """
+    check(source, TABLE)
+
+
+@pytest.mark.known_issue("wrong-1811", raises=AssertionError)
+def test_unused_lookup_of_a_signalling_nan():
+    source = """
+        from decimal import Decimal
+        def job(txns):
+            prices = {}
+            for t in txns:
+                prices.get(Decimal("sNaN") if t.seq == 77 else t.price)
+    """
+    check(source, TABLE)
