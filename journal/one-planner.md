@@ -85,6 +85,10 @@ The last 16 were ended apart from that branch, and solo loops stayed. No answer 
 
 Only the last was a true cycle. Moving `hot` into `pass` would have taken most of `held` with it. The libraries now link in one direction too, and `./dev lint` has no list of exceptions.
 
+**There was almost no dead code.** A Clang plug-in listed each function, field and constant of `src` that `src` never reads. Most were false leads: calls from templates, fields that own something, and layouts that native code reads.
+Twelve small functions, a field and a constant went, about 50 lines. A dozen more functions serve only tests, and stayed. A search for names that occur once was less sure, as it misses a structured binding.
+The log's message for a proposal can hold several commands, but its client sends one. It stayed, as it is a format.
+
 ## What is next, by the steps that it would save
 
 1. **A split hot key** takes 7 steps: scan, its own scan, a shuffle and a stage, a shuffle and a round for its calls, and the other seams' repair. Calls to sinks that need no order could be folded in the stage.

@@ -38,10 +38,6 @@ Optimisation::Optimisation(const char* name)
   registry().emplace(name);
 }
 
-const std::set<std::string, std::less<>>& optimisation_names() {
-  return registry();
-}
-
 std::string optimisations_switched_off() {
   const char* list = std::getenv(kWithoutVariable);
   return list != nullptr ? list : "";

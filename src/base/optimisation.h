@@ -33,9 +33,6 @@ class Optimisation {
   std::atomic<uint64_t>& uses_;
 };
 
-// Of all that are linked into this program.
-const std::set<std::string, std::less<>>& optimisation_names();
-
 // The value of CHUNKWISE_WITHOUT: names, with commas between them.
 std::string optimisations_switched_off();
 

@@ -151,7 +151,6 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
            turns_complex(step.growth, arguments);
   }
 
-  Definitions& definitions() { return definitions_; }
   std::span<const py::object> variables() const { return variables_; }
 
   RowReader reader;

@@ -564,10 +564,6 @@ void install_set_twins() {
       method_of(PyDict_Type, "fromkeys").ml_meth, std::bit_cast<PyCFunction>(&fromkeys)));
 }
 
-bool has_twin(py::handle object) {
-  return PyAnySet_Check(object.ptr()) && twins().find(object.ptr());
-}
-
 py::object in_own_order(py::handle set) {
   py::object twin = twins().current(set);
   return twin ? twin : held(set.ptr());

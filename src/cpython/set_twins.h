@@ -15,7 +15,6 @@ void install_set_twins();
 
 // `twin` is a plain set that nothing else holds.
 void give_twin(pybind11::handle set, pybind11::object twin);
-bool has_twin(pybind11::handle object);
 // The set whose table has the order of `set`: its twin, or else itself.
 pybind11::object in_own_order(pybind11::handle set);
 

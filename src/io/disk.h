@@ -78,7 +78,6 @@ class Marks {
 
   virtual std::optional<Bytes> get(const std::string& name) = 0;
   virtual void set(const std::string& name, std::string_view value) = 0;
-  virtual void erase(const std::string& name) = 0;
 };
 
 }  // namespace chunkwise

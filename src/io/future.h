@@ -45,8 +45,6 @@ class [[nodiscard]] Future {
 
   explicit Future(std::shared_ptr<detail::FutureState<T>> state) : state_(std::move(state)) {}
 
-  bool ready() const { return state_->result.has_value(); }
-
   // Gives a copy of the value, or moves it out if it cannot be copied.
   Awaiter<!std::is_copy_constructible_v<T>> operator co_await() const { return {state_, {}}; }
   // `co_await future.take()` moves the value out, for its only reader.

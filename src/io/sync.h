@@ -61,7 +61,6 @@ class Channel {
  public:
   explicit Channel(size_t capacity) : capacity_(capacity) {}
 
-  size_t size() const { return items_.size(); }
   bool empty() const { return items_.empty(); }
   bool full() const { return items_.size() >= capacity_; }
 

@@ -23,9 +23,6 @@ using Assignments = std::map<NodeId, Assignment>;
 
 // Keys that are still missing, and were refused from `since` until `seen`.
 struct Obstacle {
-  // One that has not been met again for this long has gone.
-  static constexpr Duration kLifetime = 2s;
-
   Refusal refusal;
   Time since;
   Time seen;

@@ -289,7 +289,6 @@ Task<> ResultTaker::finish(const JobOutcome& outcome, const ColumnsRead& read) {
   if (save_as_->mode == SaveMode::kReplace) fence.writes = began_;
   std::optional<PublishDraft> publish;
   if (draft_) publish = {draft_, change_.table};
-  is_finishing_ = true;
   const auto commit = [&](std::optional<CheckedEpochs> checked) -> Task<> {
     progress_->committing = true;
     // Nobody has a right on a table that has been dropped.

@@ -76,7 +76,6 @@ class ResultTaker {
   uint64_t pages_ = 0;
   ColumnSet staged_columns_;
   bool has_entries_ = false;
-  bool is_finishing_ = false;  // A failure may then be the work of another copy of the request.
   bool is_settled_ = false;
   Completions<> stages_;
   TaskGroup renewing_;

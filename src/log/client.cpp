@@ -400,10 +400,6 @@ Task<LogReply> LogClient::propose(Bytes command, Time deadline) {
   co_return std::move((co_await impl_->propose(std::move(commands), deadline)).front());
 }
 
-Task<std::vector<LogReply>> LogClient::propose_all(std::vector<Bytes> commands, Time deadline) {
-  return impl_->propose(std::move(commands), deadline);
-}
-
 Task<LogReply> LogClient::query(Bytes question, Time deadline) {
   return impl_->query(std::move(question), deadline);
 }
@@ -440,9 +436,6 @@ bool LogClient::shares_leader(Stamp stamp) const {
 }
 Task<> LogClient::follow(Stamp stamp) {
   return impl_->follow(stamp);
-}
-bool LogClient::seems_up() const {
-  return impl_->seems_up();
 }
 void LogClient::note_progress() {
   impl_->note_progress();

@@ -38,8 +38,6 @@ class LogClient {
   // conditional; the reply may be that of a repeat. Throws kUnavailable if it was not committed and
   // never will be, kOutcomeUnknown if it may be, and kLimitExceeded past kMaxCommandBytes.
   Task<LogReply> propose(Bytes command, Time deadline);
-  // The same for each of one or more commands, in one message. They may commit in different epochs.
-  Task<std::vector<LogReply>> propose_all(std::vector<Bytes> commands, Time deadline);
 
   // A committed epoch at or after every one that was committed before the call. Concurrent calls
   // share their round trips. This and the next three throw kUnavailable at the deadline.
@@ -78,8 +76,6 @@ class LogClient {
   Stamp seen() const;
   // Tells it that the log has just been seen to commit, which saves its next command a round trip.
   void note_progress();
-  // Whether it has been seen to work just now.
-  bool seems_up() const;
   // Whether the leader that wrote that one wrote `stamp` too.
   bool shares_leader(Stamp stamp) const;
 

@@ -526,9 +526,6 @@ void LogMember::note_data_held(Epoch through) {
 bool LogMember::is_leader() const {
   return impl_->is_leader();
 }
-Address LogMember::leader() const {
-  return impl_->leader();
-}
 Stamp LogMember::applied() const {
   return impl_->applied();
 }

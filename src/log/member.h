@@ -54,8 +54,6 @@ class LogMember {
   // True from when it has applied all that earlier leaders committed. It may have been replaced
   // without knowing, so a leader's commands must still be conditional.
   bool is_leader() const;
-  // Empty if it knows of none.
-  Address leader() const;
   // The machine's state is that of this epoch.
   Stamp applied() const;
   // Waits until applied().epoch is at least `epoch`. Bound it with `until`.

@@ -18,8 +18,6 @@ class OrderedRows {
   void open(std::span<const PackedView> batches, bool sorted);
 
   const Schema& schema() const { return schema_; }
-  // It differs from that of any other rows that this thread has opened.
-  uint64_t id() const { return id_; }
   uint32_t size() const { return size_; }
   // In the batches' order.
   const ColumnData& column(ColumnIndex index);
@@ -54,7 +52,7 @@ class OrderedRows {
 
   const Schema schema_;
   packed::RowReader reader_{schema_};
-  uint64_t id_ = 0;
+  uint64_t id_ = 0;  // It differs from that of any other rows that this thread has opened.
   uint32_t size_ = 0;
   std::vector<ColumnData> columns_;
   std::vector<bool> is_unpacked_;

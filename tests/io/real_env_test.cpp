@@ -208,8 +208,7 @@ TEST_F(RealEnvTest, MarksAreOutsideTheFolder) {
   env->marks().set("term", "3");
   fs::remove_all(root / "a");
   EXPECT_EQ(RealMarks(env->cluster_id(), env->address()).get("term"), "3");
-  env->marks().erase("term");
-  EXPECT_EQ(env->marks().get("term"), std::nullopt);
+  EXPECT_EQ(env->marks().get("vote"), std::nullopt);
 }
 
 TEST_F(RealEnvTest, WaitsForADescriptor) {

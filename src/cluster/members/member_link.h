@@ -23,8 +23,6 @@ class MemberLink {
     co_return reply.take();
   }
 
-  // As far as this node knows.
-  const Address& leader() const { return log_.leader(); }
   std::vector<Address> followers() const;
 
   // Call it when an answer turns out to be out of date: a former member may have given it.

@@ -18,8 +18,6 @@ class Writers {
   std::optional<BatchOutcome> recall(const BatchId& id, const std::string& user) const;
   void remember(const BatchId& id, const std::string& user, Epoch epoch, size_t max_writers);
 
-  size_t size() const { return writers_.size(); }
-
   CW_FIELDS(writers_, ages_)
 
  private:

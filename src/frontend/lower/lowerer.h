@@ -130,7 +130,7 @@ class Lowerer {
 
   enum class Sight : uint8_t { kSeen, kSeemsUnseen, kUnseen };
 
-  // lower.cpp: the nest.
+  // lowerer.cpp: the nest.
   void lower_turn(size_t level, const Operand& item, Jump leave = {Op::kStop});
   void lower_body();
   void lower_rest();

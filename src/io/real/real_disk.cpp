@@ -152,9 +152,4 @@ void RealMarks::set(const std::string& name, std::string_view value) {
   if (rename(partial.c_str(), path.c_str()) != 0) posix::fail("replace", path);
 }
 
-void RealMarks::erase(const std::string& name) {
-  const posix::Path path = folder_ / name;
-  if (unlink(path.c_str()) != 0 && errno != ENOENT) posix::fail("remove", path);
-}
-
 }  // namespace chunkwise

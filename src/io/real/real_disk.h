@@ -71,7 +71,6 @@ class RealMarks final : public Marks {
 
   std::optional<Bytes> get(const std::string& name) override;
   void set(const std::string& name, std::string_view value) override;
-  void erase(const std::string& name) override;
 
  private:
   posix::Path folder_;

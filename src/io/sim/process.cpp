@@ -206,10 +206,6 @@ void Process::set(const std::string& name, std::string_view value) {
   if (alive_) hardware_.marks[name] = value;
 }
 
-void Process::erase(const std::string& name) {
-  if (alive_) hardware_.marks.erase(name);
-}
-
 bool Process::send(const Address& to, Bytes message) {
   if (alive_) hardware_.transmit(to, std::move(message));
   return true;

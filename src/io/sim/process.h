@@ -75,7 +75,6 @@ class Process final : public Env, Disk, Marks, Network {
 
   std::optional<Bytes> get(const std::string& name) override;
   void set(const std::string& name, std::string_view value) override;
-  void erase(const std::string& name) override;
 
   bool send(const Address& to, Bytes message) override;
   void set_receiver(Receiver* receiver) override { receiver_ = receiver; }
