@@ -670,6 +670,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 
 ## A copy was counted that was not there
 
+- promise-1725: [A job named a backup node that had restarted](promise-1725-a-backup-that-had-restarted.md)
 - loss-5: [Copies that were counted, but were not there](loss-5-copies-that-were-counted-but-not-there.md)
 - loss-7: [The scrub did not look at the files that a restart would read](loss-7-files-that-a-restart-would-read.md)
 - loss-14: [A batch on two disks](loss-14-a-batch-on-two-disks.md)

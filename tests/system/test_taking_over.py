@@ -17,6 +17,7 @@ from detached import (
     finished,
     follower,
     places_taken,
+    send,
     stop,
     under_way,
     with_table,
@@ -38,6 +39,24 @@ COLUMNS = "def f(t, other): return [list(dict(next(iter(each)))) for each in (t,
 @pytest.fixture
 def cluster(start_cluster):
     return with_table(start_cluster(running_jobs=1, waiting_jobs=8, workers=1))
+
+
+def test_a_node_that_is_behind_names_no_backup_that_has_restarted(cluster):
+    node = follower(cluster)
+    job = finished(cluster, node, "def f(t): return len(t)")
+    backup = backup_of(cluster, node, job)
+    with contextlib.closing(send(cluster, node, "GET", f"/v1/jobs/{job}")) as link:
+        link.getresponse().read()
+        cluster.pause(node)
+        cluster.kill(backup)
+        cluster.up()
+        link.request("GET", f"/v1/jobs/{job}", None, {"Authorization": f"Bearer {cluster.token}"})
+        cluster.resume(node)
+        if not json.load(link.getresponse())["backup"]:
+            backup_of(cluster, node, job)
+        cluster.kill(node)
+    cluster.up()
+    assert cluster.connect().job(job).result() == 10
 
 
 def test_a_job_that_is_taken_over_keeps_its_columns(cluster):

@@ -596,11 +596,16 @@ JobPtr JobBook::find(const JobName& name) const {
 }
 
 Task<JobDetails> JobBook::describe(JobName name) {
+  // The partner may have restarted unheard of, and the asker may count on its copy.
+  constexpr Duration kTimeToCatchUp = 500ms;
+  bool is_sure = false;
+  if (backup_of(*find(name)) != nullptr)
+    is_sure = (co_await attempt(store_.client().refresh(env_.now() + kTimeToCatchUp))).ok();
   JobPtr job = find(name);
   // An exception's message may hold records.
   if (job->report.outcome.exception) job = co_await clear_to_leave(job);
   const uint64_t bytes = size_of(*job->request) + size_of(job->report.outcome);
-  const NodeInfo* const partner = backup_of(*job);
+  const NodeInfo* const partner = is_sure ? backup_of(*job) : nullptr;
   const Json backup = partner != nullptr ? Json(partner->address) : Json();
   auto write = [backup, summary = summarize(*job), timeout = job->deadline - job->started,
                 request = job->request, has_packages = job->has_packages, saves = job->saves(),
