@@ -148,3 +148,26 @@ def test_a_loop_that_also_reaches_its_collection_through_another(made, use):
             return n
     """
     check(source, tables.awkward(120))
+
+
+def test_lookups_in_a_dict_that_is_also_inside_another_variable():
+    source = """
+        def job(txns):
+            d = {t.big: t.small for t in txns}
+            box = [d]
+            return [box[0][t.big] for t in txns if t.big in d]
+    """
+    check(source, tables.awkward(120))
+
+
+def test_lookups_in_a_loop_over_a_call_with_no_arguments():
+    source = """
+        def wanted():
+            return list(range(100))
+        def job(txns):
+            d, n = {t.seq: t.x for t in txns}, 0
+            for k in wanted():
+                n += d.get(k, 0)
+            return n
+    """
+    check(source, tables.awkward(120))

@@ -89,8 +89,12 @@ class Site {
     const Node* items = loop_->child("iter");
     if (items->kind == Syntax::kCall) {
       const Node& callee = items->at("func");
-      items =
-          callee.kind == Syntax::kAttribute ? callee.child("value") : items->list("args").back();
+      const Nodes given = items->list("args");
+      if (callee.kind == Syntax::kAttribute) {
+        items = callee.child("value");
+      } else if (!given.empty()) {
+        items = given.back();
+      }
     }
     return items->kind == Syntax::kName ? items->word("id")
                                         : fmt::format("the items of line {}", loop_->line);

@@ -240,6 +240,10 @@ std::optional<LiveLoop> Lowerer::run() {
   if (!outdated_) describe_uses(*flow);
   if (!outdated_) check_timing(*flow);
   if (!outdated_) check_copies();
+  // Reading one variable fills what it holds, which may be another's stand-in.
+  for (const auto& [index, object] : result_.stand_ins) {
+    outdated_ |= result_.lowered.facts[index].held && StandIn::of(object) == nullptr;
+  }
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
   if ((entries_ || !result_.stand_ins.empty()) && collections_may_need_settings())
