@@ -139,6 +139,10 @@ class NativeEngine : public Engine {
 
   uint64_t least_calls(SinkIndex sink) const override { return session_.sinks[sink].least_calls(); }
 
+  std::vector<int64_t> rough_totals(SinkIndex sink) override {
+    return session_.sinks[sink].addends().rough_totals();
+  }
+
   bool hands_over_calls() const override { return true; }
 
   std::optional<CallTable> take_calls(SinkIndex sink) override {

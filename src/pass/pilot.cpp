@@ -70,7 +70,7 @@ double foresee_calls(const Program& program, SinkIndex sink, const SinkOptions& 
     calls += part.calls[sink].size();
     records += part.records;
   }
-  if (calls < kLeastCalls || options.all_records == 0) return 0;
+  if (calls < kLeastCalls || options.all_records == 0 || options.leaders.count > 0) return 0;
   const double scale = double(options.all_records) / double(records);
   const double most = double(options.most_rows + 1);
   if (program.sinks[sink].fold == Fold::kAll) return double(calls) * scale / most;

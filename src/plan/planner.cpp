@@ -75,7 +75,9 @@ class Planner {
       tactics_.outlets.push_back(std::move(outlet));
     }
     join_siblings();
-    const auto is_open = [](const Outlet& each) { return each.limits && each.limits->all_records; };
+    const auto is_open = [](const Outlet& each) {
+      return each.limits && each.limits->all_records && each.limits->leaders.count == 0;
+    };
     tactics_.wants_pilot = known_.source == Source::kJobsTable && !known_.is_of_hot_key &&
                            known_.records / kThresholdsWorthAPilot >= known_.hold_above &&
                            std::ranges::any_of(tactics_.outlets, is_open);
@@ -136,6 +138,7 @@ class Planner {
       limits.leaders = outlet.log->leaders;
       limits.leaders.guess_from = std::min(kGroupsWorthAGuess, most / kExpectedPieces);
       limits.most_rows *= kUnreplayedPerCall;
+      if (known_.reads_all && !limits.leaders.by_leading_key) limits.all_records = known_.rows;
     } else if (known_.reads_all && known_.rows > 0 && !is_brought) {
       limits.all_records = known_.rows;
       if (!outlet.log->grows_steadily) return;

@@ -55,6 +55,9 @@ class Engine {
   // take() would give at least this many calls of the sink.
   virtual uint64_t least_calls(SinkIndex /*sink*/) const { return 0; }
 
+  // About what each group of an int sum has come to so far. Empty if that is not at hand.
+  virtual std::vector<int64_t> rough_totals(SinkIndex /*sink*/) { return {}; }
+
   // If it `hands_over_calls`: gives the calls that a sink has had so far, which it then forgets.
   // None if it could not do so exactly; then only start() may follow.
   virtual bool hands_over_calls() const { return false; }

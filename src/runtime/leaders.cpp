@@ -96,6 +96,13 @@ void drop_stragglers(std::span<const SinkOptions> options, std::span<CallTable> 
   }
 }
 
+bool are_flat(const Leaders& leaders, std::span<const int64_t> totals) {
+  if (totals.size() <= leaders.count) return false;
+  const int64_t bound = least_of_greatest(totals, leaders.count) / kMargin;
+  const size_t kept = std::ranges::count_if(totals, [&](int64_t total) { return total > bound; });
+  return 2 * kept > totals.size();
+}
+
 bool keep_leaders(const Leaders& leaders, CallTable& table) {
   const std::vector<int64_t>* totals = leaders.count == 0 ? nullptr : totals_of(table);
   if (totals == nullptr || totals->size() < leaders.count) return table.hidden == 0;

@@ -14,6 +14,9 @@ namespace chunkwise {
 // For a stretch of a pass.
 void drop_stragglers(std::span<const SinkOptions> options, std::span<CallTable> calls);
 
+// Whether groups with these totals are too much alike for any guess to drop half of them.
+bool are_flat(const Leaders& leaders, std::span<const int64_t> totals);
+
 // For a whole pass: leaves only the leaders. False if too much is hidden to tell which they are.
 bool keep_leaders(const Leaders& leaders, CallTable& table);
 

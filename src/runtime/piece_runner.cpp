@@ -350,7 +350,9 @@ class PieceRunner {
     for (SinkIndex sink = 0; sink < early_limits_.size(); ++sink) {
       SinkOptions& limits = early_limits_[sink];
       const uint64_t calls = engine.least_calls(sink);
-      if (forecasts_[sink].foretells_too_many(limits, calls, progress.records)) {
+      if (limits.leaders.count > 0
+              ? foretells_no_leaders(engine, sink, progress.records)
+              : forecasts_[sink].foretells_too_many(limits, calls, progress.records)) {
         CW_PROBE("a log was foretold to be too large");
         limits.most_rows = 0;
       }
@@ -363,6 +365,17 @@ class PieceRunner {
       throw misfit_of(limits, stretch->calls, progress.records);
     }
     return true;
+  }
+
+  // Groups that are all alike would all be merged, which pays only up to a part of the limit for
+  // leaders (journal/leaders.md).
+  bool foretells_no_leaders(Engine& engine, SinkIndex sink, uint64_t records) {
+    constexpr uint64_t kPartsInLimit = 4;
+    const SinkOptions& own = arguments_.inputs.sinks[sink];
+    const SinkOptions limits{.most_rows = own.most_rows / kPartsInLimit,
+                             .all_records = own.all_records};
+    return forecasts_[sink].foretells_too_many(limits, engine.least_calls(sink), records) &&
+           are_flat(own.leaders, engine.rough_totals(sink));
   }
 
   // Rows and leaders are taken out of a link only at its end.

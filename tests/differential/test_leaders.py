@@ -160,3 +160,14 @@ def test_a_loop_that_goes_on_after_a_stop_keeps_every_group(key):
     update = f"c[t.{key} if t.n != 1400 else 299] += 1 if t.n != 1400 else 2 ** 9 * len(dir(t.n))"
     probes(job("c.most_common(k)", update))
     probes(job("c.most_common(k)", f"c[t.{key}] += 1\n{'':16}if t.n == 900: break"))
+
+
+@pytest.mark.parametrize("heavy, is_given_up", [(0, True), (0.3, False)])
+def test_a_piece_gives_up_on_many_groups_only_if_they_are_alike(heavy, is_given_up):
+    rng = random.Random(1)
+    shops = [rng.randrange(3) if rng.random() < heavy else i for i in range(12_000)]
+    source, records = job("c.most_common(k)"), table(shops)
+    before = Counter(check(source, records, cuts=(3000,), thresholds=(300,)).probes)
+    found = Counter(split(source, records, piece_records=3000, threshold=300).probes) - before
+    assert bool(found["a log was foretold to be too large"]) == is_given_up
+    assert bool(found[KEPT]) != is_given_up

@@ -153,12 +153,22 @@ void Addends::add_each(const uint32_t* groups, size_t count, int64_t word) {
   }
 }
 
+void Addends::add_lanes_to(std::span<int64_t> totals) const {
+  for (size_t lane = 0; lane < lanes_.size(); lane += kLaneStride) {
+    for (size_t group = 0; group < std::min(totals.size(), kMostGroupsInLanes); ++group)
+      totals[group] += lanes_[lane + group];
+  }
+}
+
+std::vector<int64_t> Addends::rough_totals() const {
+  std::vector<int64_t> totals = totals_;
+  add_lanes_to(totals);
+  return totals;
+}
+
 void Addends::fill_totals(CallTable& table) {
   totals_.resize(table.size());
-  for (size_t lane = 0; lane < lanes_.size(); lane += kLaneStride) {
-    for (size_t group = 0; group < std::min(table.size(), kMostGroupsInLanes); ++group)
-      totals_[group] += lanes_[lane + group];
-  }
+  add_lanes_to(totals_);
   ValueColumn& totals = table.operands[0] = ValueColumn(totals_);
   for (size_t group = 0; group < wide_totals_.size(); ++group) {
     totals.set(group, Value::wide_integer(wide_totals_[group] + totals_[group]));

@@ -32,6 +32,9 @@ class Addends {
   // None unless all are floats.
   FloatAddends floats() const;
 
+  // Of the ints that have been settled.
+  std::vector<int64_t> rough_totals() const;
+
   bool needs_order() const { return lists_words(tags_) && !totals_words(); }
 
   // `table` has its ticks.
@@ -47,6 +50,7 @@ class Addends {
   int64_t* extend(const uint32_t* groups, size_t count);
   template <class WordAt>
   void add_to_totals(const uint32_t* groups, size_t count, double magnitude, WordAt word_at);
+  void add_lanes_to(std::span<int64_t> totals) const;
   void fill_totals(CallTable& table);
   bool total_like_decimals(CallTable& table);
   bool total_cells(CallTable& table);
