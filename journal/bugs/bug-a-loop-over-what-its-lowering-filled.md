@@ -8,6 +8,9 @@
 
 **Fix.** It is asked again afterwards, and the loop then goes through the real collection.
 
-**Test.** `test_a_loop_that_also_reaches_its_collection_through_another` in `tests/differential/test_held.py`.
+**Two more** came from the tester's generator for the kind. A dict that the loop only looked into was filled in the same way, after it had been described as held, so the lowering now starts again.
+And a loop over a call with no arguments, as in `for k in wanted(): d.get(k)`, took the last of those arguments for its name.
+
+**Test.** `test_a_loop_that_also_reaches_its_collection_through_another` and the two after it, in `tests/differential/test_held.py`.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ import urllib.parse
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from .errors import Cancelled, InvalidInput, OutcomeUnknown, error_from, in_doubt
+from .errors import Cancelled, InvalidInput, OutcomeUnknown, Refused, error_from, in_doubt
 from .forks import renew_in_children
 from .job_reply import JobReply
 from .packing import Source, pack_job
@@ -121,7 +121,14 @@ class Job:
         """`members` are added to the HTTP request's."""
         params, tables = split_tables(params)
         has_environment = PYTHON in transport.pythons
-        packed = pack_job(function, params, has_environment)
+        try:
+            packed = pack_job(function, params, has_environment)
+        except Refused:
+            transport.learn_pythons()
+            if has_environment or PYTHON not in transport.pythons:
+                raise
+            has_environment = True
+            packed = pack_job(function, params, has_environment)
         body: dict[str, Any] = {"result_format": "pickle", "python_minor": sys.version_info.minor}
         body |= packed.members | members | {"tables": tables}
         name, support = _forms_of(body.pop("support"))
@@ -280,6 +287,8 @@ class Job:
             )
         except Exception as error:
             self._failure = error
+            if isinstance(error, Refused) and self._has_environment:  # That may have gone.
+                self._transport.learn_pythons()
             if self._cancelled and self._id is not None:
                 try:
                     self._cancel_on_cluster()

@@ -348,6 +348,11 @@ class Transport:
 
         return self.fail_over(ask, DEFAULT_TIMEOUT)
 
+    def learn_pythons(self) -> None:
+        """A job's reply does not list them, so a client that only runs jobs must ask."""
+        with contextlib.suppress(Error):
+            self.get_json("/v1/nodes", FIRST_SHARE)
+
     def get_json(self, path: str, timeout: float = DEFAULT_TIMEOUT) -> Any:
         return json.loads(self.call(Request("GET", path), timeout)[0])
 

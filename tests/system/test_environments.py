@@ -76,6 +76,13 @@ def test_a_job_gets_the_environment_that_matches(start_cluster, tmp_path):
     wait_until(lambda: answer(table) == (TOTAL, 7))
 
 
+def test_a_client_that_only_runs_jobs_learns_of_a_new_environment(start_cluster, tmp_path):
+    table = filled(start_cluster(1, python_environments=tmp_path / "later"))
+    assert "is not in the cluster" in answer(table)
+    install(tmp_path / "later", "2.0", 7)
+    wait_until(lambda: answer(table) == (TOTAL, 7))
+
+
 def test_a_link_does_not_show_what_lies_beside_its_target(start_cluster, tmp_path):
     folder = install(tmp_path / "own", "2.0", 7)
     (folder / "rates.py").write_text(
