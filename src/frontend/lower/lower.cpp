@@ -246,6 +246,7 @@ std::optional<LiveLoop> Lowerer::run() {
   }
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
+  if (!all_methods_fit(program_, *flow)) throw Unsupported{"a call with the wrong arguments"};
   if ((entries_ || !result_.stand_ins.empty()) && collections_may_need_settings())
     throw Unsupported{"it may meet a package's values under changed settings"};
   refuse_finalisers(nest_, result_);

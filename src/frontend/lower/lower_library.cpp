@@ -7,6 +7,7 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/lower/call_shapes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/sequence_uses.h"
@@ -41,6 +42,8 @@ std::string Lowerer::name_for_people(py::handle callable) {
 
 Operand Lowerer::call_library(const std::string& name, const py::object& callee,
                               Arguments arguments) {
+  if (!may_fit_function(name, callee, arguments.positional.size(), arguments.names))
+    throw Unsupported{"a call with the wrong arguments"};
   if (auto result = call_of_protocol(name, arguments)) return *result;
   if (auto result = known_walk(name, arguments)) return *result;
   if (auto result = call_intrinsic(name, arguments)) return *result;
