@@ -67,13 +67,20 @@ void drop_whole_groups(const Leaders& leaders, CallTable& table, std::span<const
             [&](size_t row) { return row == 0 || row + 1 == totals.size() || leads(totals[row]); });
 }
 
-void drop_by_guess(const Leaders& leaders, CallTable& table, std::span<const int64_t> totals) {
-  const int64_t least = least_of_greatest(totals, leaders.count);
-  const int64_t bound = (least - kNoise) / kMargin;
+// Whether the leaders, of which the last has `least`, seem large everywhere, and half of the groups
+// are within `bound`.
+bool stand_out(const Leaders& leaders, std::span<const int64_t> totals, int64_t least,
+               int64_t bound) {
   const size_t early = std::ranges::count_if(totals.first(totals.size() / kEarlyPart + 1),
                                              [&](int64_t total) { return total >= least; });
   const size_t kept = std::ranges::count_if(totals, [&](int64_t total) { return total > bound; });
-  if (bound <= 0 || 2 * early < leaders.count || 2 * kept > totals.size()) return;
+  return bound > 0 && 2 * early >= leaders.count && 2 * kept <= totals.size();
+}
+
+void drop_by_guess(const Leaders& leaders, CallTable& table, std::span<const int64_t> totals) {
+  const int64_t least = least_of_greatest(totals, leaders.count);
+  const int64_t bound = (least - kNoise) / kMargin;
+  if (!stand_out(leaders, totals, least, bound)) return;
   CW_PROBE("small groups were hidden");
   table.hidden_of.resize(table.size());
   keep_rows(table, [&](size_t row) { return totals[row] > bound; });
@@ -98,9 +105,8 @@ void drop_stragglers(std::span<const SinkOptions> options, std::span<CallTable> 
 
 bool are_flat(const Leaders& leaders, std::span<const int64_t> totals) {
   if (totals.size() <= leaders.count) return false;
-  const int64_t bound = least_of_greatest(totals, leaders.count) / kMargin;
-  const size_t kept = std::ranges::count_if(totals, [&](int64_t total) { return total > bound; });
-  return 2 * kept > totals.size();
+  const int64_t least = least_of_greatest(totals, leaders.count);
+  return !stand_out(leaders, totals, least, least / kMargin);
 }
 
 bool keep_leaders(const Leaders& leaders, CallTable& table) {

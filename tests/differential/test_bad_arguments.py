@@ -49,3 +49,47 @@ def test_options_are_checked_though_the_iterator_is_never_started(call):
 @pytest.mark.parametrize("value", ["one", "(lambda: t)", "own.get", "getter", "part", "len"])
 def test_a_message_names_the_type_of_the_jobs_own_value(value):
     check_caught(*(use.format(value) for use in ("len({})", "{} + 1", "int({})", "{}.nope")))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "groups.setdefault(t.big % 9, []).append(t.x, t.seq)",
+        "groups.setdefault(t.big % 9, []).append()",
+        "groups.setdefault(t.big % 9, []).append(x=t.x)",
+        "groups.setdefault(t.big % 9, default=[]).append(t.x)",
+        "groups.setdefault(isinstance(t.k, key=int), []).append(t.x)",
+        "groups.setdefault(getattr(t, name='k'), []).append(t.x)",
+        "groups.setdefault(len(obj=t.tag), []).append(t.x)",
+    ],
+)
+def test_more_or_other_arguments_than_a_built_in_takes(statement):
+    source = f"""
+        def job(txns):
+            groups, medians = {{}}, {{}}
+            for t in txns:
+                {statement}
+            for key, values in groups.items():
+                values.sort()
+                medians[key] = values[len(values) // 2]
+            return medians
+    """
+    check(source, tables.awkward(300))
+
+
+@pytest.mark.parametrize("lookup", ["last.get([t.small])", "(t.k, {t.small}) in last"])
+def test_a_key_without_a_hash_raises_though_the_result_is_not_used(lookup):
+    source = f"""
+        def job(txns):
+            last = {{}}
+            for t in txns:
+                last[t.small] = t.seq
+                {lookup}
+            return last
+    """
+    check(source, TABLE)
+
+
+@pytest.mark.known_issue("wrong-1753")
+def test_the_class_in_a_message_about_a_methods_keywords():
+    check("def job(txns): return set().union([t.k for t in txns], key=abs)", TABLE)

@@ -1,5 +1,5 @@
-// Whether a call has as many arguments as a built-in takes, and only its keywords. Later stages know
-// a call by its name, so any other must be left to CPython, which raises.
+// Whether a call has as many arguments as a built-in takes, and only its keywords. Later stages
+// know a call by its name, so any other must be left to CPython, which raises.
 #pragma once
 
 #include <pybind11/pybind11.h>

@@ -17,6 +17,7 @@
 #include "frontend/interrupt.h"
 #include "frontend/lower/array_changes.h"
 #include "frontend/lower/asking.h"
+#include "frontend/lower/call_shapes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/lower/twins.h"
 #include "frontend/lower/whole_records.h"

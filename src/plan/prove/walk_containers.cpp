@@ -229,8 +229,13 @@ bool Walker::has(const Term* container, const Term* key) {
 bool Walker::has(const Term* slot) {
   if (path_.written(slot) != nullptr || includes(present_, slot)) return true;
   const Term* parent = slot->parent();
-  if (parent != nullptr && (parent->type.kinds & kNone) != 0 &&
-      decided(terms_.is_none(parent)) != false) {
+  constexpr Kinds kUnhashable = kDicts | kinds_of(Kind::kList, Kind::kSet, Kind::kDeque);
+  const Heap& heap = terms_.heap();
+  const bool may_lack_hash =
+      slot->form == Form::kItem &&
+      (heap.object_kinds(heap.reach(slot->parts[1]->type)) & kUnhashable) != 0;
+  if (may_lack_hash || (parent != nullptr && (parent->type.kinds & kNone) != 0 &&
+                        decided(terms_.is_none(parent)) != false)) {
     add_once(path_.risks, terms_.has(slot));
   }
   return terms_.always_there(slot) || decide(terms_.has(slot));
