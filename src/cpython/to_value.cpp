@@ -311,8 +311,8 @@ class ValueReader {
 
   static bool is_frozen(py::handle object) {
     const py::object options = py::getattr(object.get_type(), "__dataclass_params__", py::none());
-    return !options.is_none() && options.attr("frozen").cast<bool>() &&
-           options.attr("eq").cast<bool>();
+    return !options.is_none() && bool(py::bool_(options.attr("frozen"))) &&
+           bool(py::bool_(options.attr("eq")));
   }
 
   uint32_t class_index(py::handle type) {

@@ -188,14 +188,15 @@ std::string why_not_plain_enum(py::handle type) {
 
 // Pieces rebuild a dataclass from the fields that it compares, and those of its bases.
 bool is_rebuilt_otherwise(py::handle type, py::handle field) {
-  const bool compared = field.attr("compare").cast<bool>();
+  const bool compared = bool(py::bool_(field.attr("compare")));
   for (py::handle base : type.attr("__bases__")) {
     const py::dict fields = py::getattr(base, "__dataclass_fields__", py::dict());
     const py::object name = field.attr("name");
-    if (fields.contains(name) && fields[name].attr("compare").cast<bool>() != compared) return true;
+    if (fields.contains(name) && bool(py::bool_(fields[name].attr("compare"))) != compared)
+      return true;
   }
-  const bool shown = field.attr("repr").cast<bool>() &&
-                     type.attr("__dataclass_params__").attr("repr").cast<bool>();
+  const bool shown = bool(py::bool_(field.attr("repr"))) &&
+                     bool(py::bool_(type.attr("__dataclass_params__").attr("repr")));
   return !(compared && shown) && is_job_class(find_member(type, "__str__")->owner);
 }
 
@@ -205,7 +206,7 @@ bool is_stored_otherwise(py::handle type, py::handle field) {
   const auto name = field.attr("name").cast<std::string>();
   const auto member = find_member(type, name);
   const bool is_slot = member && Py_IS_TYPE(member->value.ptr(), &PyMemberDescr_Type);
-  return !takes_attribute(type, name) || (is_slot && !field.attr("init").cast<bool>() &&
+  return !takes_attribute(type, name) || (is_slot && !bool(py::bool_(field.attr("init"))) &&
                                           (has_dict(type) || !member->owner.is(type)));
 }
 
@@ -224,8 +225,8 @@ std::string why_not_plain_dataclass(py::handle type) {
     }
   }
   const py::object options = type.attr("__dataclass_params__");
-  if (options.attr("unsafe_hash").cast<bool>()) return "which has unsafe_hash";
-  if (!options.attr("init").cast<bool>()) return "which has no generated __init__";
+  if (bool(py::bool_(options.attr("unsafe_hash")))) return "which has unsafe_hash";
+  if (!bool(py::bool_(options.attr("init")))) return "which has no generated __init__";
   for (py::handle field : type.attr("__dataclass_fields__").attr("values")()) {
     if (role_of(field) == "_FIELD_INITVAR") continue;
     if (!field.attr("hash").is_none() || is_rebuilt_otherwise(type, field) ||
@@ -440,7 +441,7 @@ std::optional<Member> find_member(py::handle type, const std::string& name, py::
       const py::dict fields = py::getattr(type, "__dataclass_fields__", py::dict());
       // The constructor leaves the default of a field with `init=False` in the class.
       const bool is_field = fields.contains(name) && role_of(fields[name.c_str()]) == "_FIELD" &&
-                            fields[name.c_str()].attr("init").cast<bool>();
+                            bool(py::bool_(fields[name.c_str()].attr("init")));
       return Member{py::reinterpret_borrow<py::object>(base), members[name.c_str()], is_field};
     }
     searching = searching || base.is(after);
@@ -511,10 +512,10 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
         const py::object value = field.attr(option);
         return value.is(dataclasses.attr("MISSING")) ? py::object() : value;
       };
-      const bool passed = field.attr("init").cast<bool>();
+      const bool passed = bool(py::bool_(field.attr("init")));
       fields.push_back({field.attr("name").cast<std::string>(),
                         passed && field.attr("kw_only").ptr() != Py_True, passed, given("default"),
-                        given("default_factory"), field.attr("compare").cast<bool>()});
+                        given("default_factory"), bool(py::bool_(field.attr("compare")))});
       if (passed && !fields.back().factory)
         fields.back().value = default_in(type.attr("__init__"), field.attr("name"));
     }
@@ -547,9 +548,9 @@ Class outline_of(py::handle type) {
   }
   if (outline.kind == ClassKind::kDataclass) {
     const py::object options = type.attr("__dataclass_params__");
-    outline.equality = options.attr("eq").cast<bool>();
-    outline.order = options.attr("order").cast<bool>();
-    outline.frozen = options.attr("frozen").cast<bool>();
+    outline.equality = bool(py::bool_(options.attr("eq")));
+    outline.order = bool(py::bool_(options.attr("order")));
+    outline.frozen = bool(py::bool_(options.attr("frozen")));
   }
   if (outline.kind != ClassKind::kEnum && type.attr("__hash__").is_none()) {
     outline.constants["__hash__"] = Value::none();

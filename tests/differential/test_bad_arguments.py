@@ -93,3 +93,27 @@ def test_a_key_without_a_hash_raises_though_the_result_is_not_used(lookup):
 @pytest.mark.known_issue("wrong-1753")
 def test_the_class_in_a_message_about_a_methods_keywords():
     check("def job(txns): return set().union([t.k for t in txns], key=abs)", TABLE)
+
+
+def test_a_method_that_a_record_lacks_raises_before_its_arguments():
+    source = """
+        def job(txns):
+            for t in txns:
+                try:
+                    t.append(1 // 0)
+                except ZeroDivisionError:
+                    pass
+    """
+    check(source, TABLE)
+
+
+def test_a_dataclasss_options_need_not_be_bools():
+    source = """
+        from dataclasses import dataclass, field
+        @dataclass(frozen=[1])
+        class Pair:
+            a: int = field(repr=[], compare="yes")
+        def job(txns):
+            return [repr(Pair(t.k)) for t in txns]
+    """
+    check(source, TABLE)

@@ -162,3 +162,18 @@ def test_the_best_scores_of_trees_are_folded(name, score):
     run = check(source, TABLE, trees=[tree(5, 1), tree(3, 2)])
     assert body_of(run).count("decide") == 1 and "carried" not in body_of(run)
     assert [each["rounds"] for each in run.passes] == [1]
+
+
+@pytest.mark.parametrize("entry", ['"a": odd', '"a": (1, odd)', 'odd: "a"', '(1, odd): "a"'])
+@pytest.mark.parametrize("step", ["out.append((name, codes))", "last[codes], last[name] = t.k, 0"])
+def test_a_frozenset_in_an_unrolled_table_keeps_its_order(entry, step):
+    source = f"""
+        def job(txns):
+            odd = frozenset(range(0, 800, 8)) - frozenset(range(0, 700, 8))
+            groups, out, last = {{{entry}, "b": frozenset([8, 0])}}, [], {{}}
+            for t in txns:
+                for name, codes in groups.items():
+                    {step}
+            return repr(out[:2]), repr(last)
+    """
+    check(source, tables.awkward(120))

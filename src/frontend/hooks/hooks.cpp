@@ -67,7 +67,7 @@ bool is_copied(py::handle object) {
   const py::handle type = py::type::handle_of(object);
   if (!is_job_class(type)) return scalar_to_value(object).bound() || is_rebuilt(object);
   const py::object options = py::getattr(type, "__dataclass_params__", py::none());
-  return !options.is_none() && options.attr("frozen").cast<bool>();
+  return !options.is_none() && bool(py::bool_(options.attr("frozen")));
 }
 
 // A record is made anew each time that it is read, and is known by its key.

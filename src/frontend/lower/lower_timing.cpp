@@ -242,6 +242,11 @@ void Lowerer::require_method(const Operand& receiver, const Node& method) {
     const py::object like = receiver.form == Form::kTuple ? py::tuple() : receiver.object;
     if (!py::hasattr(like, method.word("attr").c_str())) fail(receiver);
   }
+  if (const std::string& name = method.word("attr");
+      receiver.form == Form::kRecord && !name.starts_with('_') && !is_record_method(name) &&
+      !column_of_attribute(program_.schema, name)) {
+    throw Unsupported{"a method that a record lacks"};
+  }
   if (receiver.form != Form::kRegister || receiver.object) return;
   late_lookups_.emplace_back(function_, receiver.reg, &method);
   const analysis::Kinds lacking = assumptions_.lacking[&method];

@@ -14,6 +14,10 @@ using Origin = Known::Origin;
 // would take longer to plan and compile than most passes take to run.
 constexpr size_t kMostWritten = 1000;
 
+bool holds_frozenset(const Value& value) {
+  return value.kind() == Kind::kFrozenSet || std::ranges::any_of(value.items(), holds_frozenset);
+}
+
 }  // namespace
 
 Fact Specialiser::unknown(Register r, Kinds kinds) {
@@ -50,6 +54,8 @@ Register Specialiser::fixed_reg(Fact value, bool is_only_read) {
     return out_.value(
         {.op = Op::kGetAttribute, .arguments = {parent}, .name = std::string(value->key.text())});
   }
+  // A copy may have another order.
+  if (!will_do && expanding_ != nullptr && holds_frozenset(value->value)) keep_as_it_is(expanding_);
   const std::string name = result.name_of(value->index);
   if (value->address == nullptr) return parameter(name, value->value);
   const auto [entry, is_new] = parameters_.try_emplace(value->address);

@@ -73,8 +73,7 @@ bool are_numbered(Fact left, Fact right, const Program& program) {
 
 bool is_plain(const Value& value) {
   return value.kind() < Kind::kTuple ||
-         ((value.kind() == Kind::kTuple || value.kind() == Kind::kFrozenSet) &&
-          std::ranges::all_of(value.items(), is_plain));
+         (value.kind() == Kind::kTuple && std::ranges::all_of(value.items(), is_plain));
 }
 
 std::optional<bool> equal_keys(const Value& left, const Value& right) {
