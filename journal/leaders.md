@@ -36,3 +36,29 @@ Counts by the leading key need no guess.
 
 **Left.** Float sums would need a first round of rough totals, and a second for the candidates alone. `len(counts)` and `total()`
 beside `most_common` need every group; they are in about a third of such jobs in the unseen batches.
+
+## Flat counts of very many keys
+
+Once helpers got leaders too, `top(counts, 10)` of 736,000 devices took [13 times as long in the driver](what-the-driver-does-with-large-collections.md#one-proof-of-what-later-code-sees). No guess is made for flat counts, so all groups were merged until they passed the limit, and the round was then void.
+Now a piece forecasts its groups, as for any log, against a quarter of that limit. If they are too many, and its totals so far would allow no guess, it gives the round up.
+
+| option | |
+|---|---|
+| ask the pilot | only reasoned about. It flies only from 16 million records up |
+| take the piece's calls to look at them | only reasoned about. That restarts the piece, also where leaders work |
+| judge by the forecast alone | a few heavy keys among many single ones grow just as fast, and are what leaders are for |
+| **look at the totals in place** | one more question to the engine, asked at most once for each doubling |
+
+Waits in ms on three nodes and 8 quiet cores, three runs each, by a script and not alternated. "Regrouped" is the same job with `len(counts)`, which gets no leaders. The first run of the first row, which also warmed the cluster, is left out.
+
+| key | records | before | after | regrouped |
+|---|--:|--:|--:|--:|
+| 736,000 devices, which cluster by the table's key | 4.5 million | 460, 500 | **500, 530** | 110 to 130 |
+| 736,000, evenly | 4.5 million | 320 to 430 | 150 to 170 | 130 to 160 |
+| 400,000, evenly | 4.5 million | 510 to 570 | 130 to 170 | 130 to 170 |
+| 100,000, evenly | 4.5 million | 110 to 150 | 120 to 150 | 110 to 130 |
+| devices | 20 million | 690 to 730 | 350 to 410 | 320 to 370 |
+| skewed merchants | 20 million | 160 to 320 | 170 to 210 | 250 to 310 |
+
+**The first row, which is the case that was reported, did not move.** I guessed first that its totals did not look flat, and then that the limit was too high, but a stricter test and an eighth of the limit left it as it was.
+Its pieces may end before the forecast has had its two looks; I did not confirm that. It stays a known issue.

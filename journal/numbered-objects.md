@@ -44,6 +44,14 @@ Sending each set's table instead would serve `|` and `set(fixed)` too, but both 
 A seeded generator is a list of 625 ints for the pass, and the Mersenne Twister is 15 lines of Python that are lowered like any helper. Its checks of arguments raise instead of stopping: a stop that depends on tangled
 state makes the whole loop sequential, which is what the first version did to two reservoirs of three. Three tests had used `rng.random()` as the statement that pieces cannot run, and only the whole suite showed it.
 
+**Two recorded plans went from `parallel` to `partly` with this,** those of `sample_for_labelling` and `labelling_sample`. That was no loss. On the recorded table they have 21 and 97 candidates, too few to fill a reservoir, so no record reached the draw that used to stop.
+On a large table they were [partly parallel before](picking-records.md#figures). A subclass of `Random` still goes that old way. On 20 million records, three runs each, the waits in s were:
+
+| candidates | picked, with draws in CPython | native draws |
+|---|--:|--:|
+| about 5% | 1.0 to 1.8 | 0.27 to 1.1 |
+| about 0.05% | 0.12 to 0.20 | 0.25 to 0.31 |
+
 ## How wide it is
 
 I wrote each set before running it. The second column is after tuning to them, so it is no estimate for unseen code.

@@ -69,12 +69,38 @@ The flow (`uses/flow.h`) stays apart. It runs before the job does, since it plac
 
 A job may start again, so lines are told apart by number. None is sent while an assumption is open. If a line proves wrong all the same, the client says so and prints the true output.
 
+## Frames that cannot fit
+
+pandas makes a dict of every record before it makes a frame. So one record in 16,384 that is used as a dict looks at who asks. If it is that function of pandas, the dicts of all its records are sure to be alive at once, and their size is known.
+The job then ends as it would have later, so it still gets its second start and any page file.
+
+| option | why it lost, or won |
+|---|---|
+| a hook on `pd.DataFrame` | it misses `from_records`, aliases, and calls inside libraries |
+| extrapolate the driver's growth in any loop | the memory may be freed later, and no job that works may be refused |
+| **a least size, in the one function where it is sure** | it names pandas' internals, so it is off for releases after 3.0 |
+
+With `job_memory_bytes` of 2,000 MiB, one run each: `pd.DataFrame(txns)` was refused after 36 s on 4.5 million records on a busy machine. Now it takes 0.7 s on 20 million, and 6 s on 4.5 million as a cluster's first job with pandas.
+`pd.DataFrame(list(txns))` takes 3 s on 4.5 million and 11 s on 20 million, as the list fits and is filled first. The least size is about half of the true one, so between 2 and 3.7 million such records the job still runs out slowly.
+So does any other library that makes something large of a list that fits: `json.dumps(list(txns))` took 13 s on 20 million.
+
+## The team's jobs and feature tables, afterwards
+
+The two tables of features, saved from 20 million records on 8 quiet cores, one run each. Three nodes had 2,000 MiB for a job. DuckDB 1.5.1 made a table in its own file by window queries, which treat equal times a little otherwise. Only the number of rows was checked.
+
+| table | s | processor s | most MiB in a node's job processes | DuckDB, s | processor s |
+|---|--:|--:|--:|--:|--:|
+| by account | 7.7 | 42 | 588 | 31.6 | 245 |
+| by account, merchant and device, in time order | 25.2 | 136 | 830 | 16.4 | 126 |
+
+Of the 106 jobs, on 4.5 million records with 40 s each and at a load of about 90, 96 gave a value. Three raised as meant, three were refused for the clock or for changing a record, and Polars failed to start a thread. The frame of the whole table ran out of memory,
+and the frame for each account timed out. **So did `pd_floor`,** whose key is `pd.Timestamp(t.ts).floor(...)` and whose loop does not split. Answers were not compared.
+
 ## Not done
 
-- **The two feature tables were not saved from 20 million records, nor timed against DuckDB.** The machine's load stayed between 70 and 140, and one run of DuckDB's queries gave no figure in the time that it had.
+- The two feature tables were at first not saved from 20 million records, nor timed against DuckDB. The machine's load stayed between 70 and 140, and one run of DuckDB's queries gave no figure in the time that it had.
   Sessions in a dict and a list stay in the cluster in the differential tests, but their one run on 4.5 million records timed out at a load of 130, at 800 ns a record in pieces.
-- `pd.DataFrame(txns)` of 4.5 million records timed out at 30 s, and was not refused. Its list of records fits, and pandas' dicts then fill the memory slowly.
 - `set(graph).union(*graph.values())` over many small sets still fills. So do a comprehension or `chain` that flattens groups, `set.intersection(*groups)`, `heapify`, `pop`, `reverse`, `count`, `{**a, **b}`, named tuples with methods, and `statistics.correlation`.
 - A loop over short slices of a large list, as in `xs[i:i + 1000]`, fetches each by index, and takes several times CPython's time.
 - Lists in a tuple, as in `lists[t.fraud].append(x)`, are replayed.
-- Returned records are a plain list of dicts, as CPython's answer must be, so they offer no `__arrow_c_stream__`. Tables offer it, and loads take it.
+- Returned records are a plain list of dicts, as CPython's answer must be, so they offer no `__arrow_c_stream__`. Tables offer it, and loads take it. `polars.DataFrame(records)` and `pyarrow.Table.from_pylist(records)` give all their columns.

@@ -370,7 +370,7 @@ class PieceRunner {
   // Groups that are all alike would all be merged, which pays only up to a part of the limit for
   // leaders (journal/leaders.md).
   bool foretells_no_leaders(Engine& engine, SinkIndex sink, uint64_t records) {
-    constexpr uint64_t kPartsInLimit = 8;
+    constexpr uint64_t kPartsInLimit = 4;
     const SinkOptions& own = arguments_.inputs.sinks[sink];
     const SinkOptions limits{.most_rows = own.most_rows / kPartsInLimit,
                              .all_records = own.all_records};
