@@ -35,10 +35,7 @@ const Term* when_evaluated(Terms& terms, const Update& update, const Term* risk)
     by_writes = terms.either(
         by_writes, when_evaluated(terms, update.values[i], risk, [&](const Term* leaf) {
           const bool navigates = slot->parent() != nullptr && evaluates(slot->parent(), risk);
-          const bool hashes = risk->form == Form::kHas && risk->parts[0] == slot &&
-                              slot->parent() != nullptr &&
-                              (slot->parent()->type.kinds & kNone) == 0;
-          return terms.boolean(leaf != slot && (navigates || hashes || evaluates(leaf, risk)));
+          return terms.boolean(leaf != slot && (navigates || evaluates(leaf, risk)));
         }));
   }
   if (update.action == Action::kTouch) by_writes = terms.boolean(evaluates(update.slots[0], risk));

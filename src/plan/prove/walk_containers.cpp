@@ -312,6 +312,9 @@ void Walker::set(const Term* container, const Term* key, const Term* value) {
 
 void Walker::write(const Term* slot, const Term* value) {
   if (ended()) return;
+  // Its key is hashed anyway.
+  if (slot->form == Form::kItem && (slot->parent()->type.kinds & kNone) == 0)
+    std::erase(path_.risks, terms_.has(slot));
   // Only a method that changes a default leaves it with the class.
   const bool may_create = may_be_default(terms_, slot) && value->form != Form::kChanged;
   if (may_create && value == slot) return void(give_up());
