@@ -804,6 +804,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - wrong-1752: [A call with arguments that the built-in does not take gave an answer](wrong-1752-arguments-that-a-built-in-does-not-take.md)
 - wrong-1753: [A message about a method's arguments names another class](wrong-1753-a-message-names-another-class.md)
 - wrong-1754: [A frozenset in an unrolled table came back in another order](wrong-1754-a-frozenset-in-an-unrolled-table.md)
+- wrong-1755: [A loop over a deque inside a list raised that it had changed](wrong-1755-a-queue-inside-a-list.md)
 - promise-1780: [A client that only ran jobs never learnt that the environments had changed](promise-1780-a-client-never-learnt-of-an-environment.md)
 - [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
 - [`down` stopped nothing after the cluster's folder was moved](bug-down-missed-a-moved-cluster.md)

@@ -18,6 +18,7 @@
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
+#include "frontend/source/rare_features.h"
 #include "pass/pass_clock.h"
 #include "plan/route/routes.h"
 
@@ -54,7 +55,13 @@ std::shared_ptr<const Plan> plan_for(const LiveLoop& loop, std::string obstacle,
     };
     // A fold leaves out removals, and so gives a dict other gaps.
     const Role role = plan->program.variables[i].role;
-    if (role == Role::kCarried || (role == Role::kDriver && removes) ||
+    // One part of the driver's variable may be carried.
+    const auto has_open_part = [&] {
+      return i < loop.places.size() && loop.lowered.facts[i].elements_escape &&
+             !loop.lowered.facts[i].value.items().empty() &&
+             holds_iterated_queue(loop.places[i].get());
+    };
+    if (role == Role::kCarried || (role == Role::kDriver && (removes || has_open_part())) ||
         std::ranges::any_of(plan->logs, may_be_filled)) {
       obstacle = loop.why_not_refilled(i);
     }

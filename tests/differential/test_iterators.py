@@ -163,3 +163,26 @@ def test_a_large_collections_entry_is_updated_by_a_generator_that_reads_it(pairs
             return seen
     """
     check(source, tables.awkward(40), cuts=[7], thresholds=[0])
+
+
+@pytest.mark.parametrize(
+    "inner, change",
+    [
+        ("deque([1, 2, 3])", "if t.small > 99: box[0].rotate(1)"),
+        ("deque([1, 2, 3])", "box[0][1] = box[0][0] * 3 % 7 + box[0][1] % 5 + t.k"),
+        ("OrderedDict({1: 0, 2: 0})", "if t.small > 99: box[0].move_to_end(1)"),
+    ],
+)
+def test_an_outer_loop_over_a_queue_that_is_inside_a_list(inner, change):
+    source = f"""
+        from collections import OrderedDict, deque
+        def job(txns):
+            box, out = [{inner}], []
+            for k in box[0]:
+                for t in txns:
+                    {change}
+                    if t.flag:
+                        out.append(k)
+            return out, box
+    """
+    check(source, tables.awkward(120))

@@ -630,7 +630,7 @@ std::string LiveLoop::why_not_refilled(VariableIndex index) const {
   // An iterator that has taken a step would notice the refill (driver/guard/dict_iterators.h).
   const bool goes_unnoticed = is_dict_without_gaps(object) && !removes &&
                               !has_version_of_keys(reinterpret_cast<PyDictObject*>(object.ptr()));
-  if (goes_unnoticed || !is_being_iterated(object)) return "";
+  if ((goes_unnoticed || !is_being_iterated(object)) && !holds_iterated_queue(object)) return "";
   return fmt::format("an outer loop goes through `{}`, which this one changes; loop over a copy",
                      lowered.program.variables[index].name);
 }

@@ -239,6 +239,27 @@ bool is_being_iterated(py::handle object) {
   });
 }
 
+bool holds_iterated_queue(py::handle object) {
+  if (!object) return false;
+  std::unordered_set<PyObject*> queues;
+  holds_any(object, [&](PyObject* inner) {
+    const bool is_queue =
+        PyODict_Check(inner) || std::string_view(Py_TYPE(inner)->tp_name) == "collections.deque";
+    if (is_queue && inner != object.ptr() && Py_REFCNT(inner) > 1) queues.insert(inner);
+    return false;
+  });
+  if (queues.empty()) return false;
+  const auto is_one = [](PyObject* part, void* all) {
+    return int{static_cast<decltype(queues)*>(all)->contains(part)};
+  };
+  const Scoped looking(splitter_is_looking, true);
+  const py::list all = py::module_::import("gc").attr("get_objects")();
+  return std::any_of(all.begin(), all.end(), [&](py::handle each) {
+    return PyIter_Check(each.ptr()) && !PyGen_Check(each.ptr()) &&
+           Py_TYPE(each.ptr())->tp_traverse(each.ptr(), is_one, &queues) != 0;
+  });
+}
+
 bool holds_finaliser(py::handle object) {
   return holds_any(object, has_finaliser);
 }

@@ -47,5 +47,7 @@ bool holds_finaliser(py::handle object);
 // Whether it is a dict, set or deque with a live iterator, which emptying and refilling would
 // upset. This searches the whole heap.
 bool is_being_iterated(py::handle object);
+// The same of a deque or an OrderedDict inside it, whose iterators notice any refill.
+bool holds_iterated_queue(py::handle object);
 
 }  // namespace chunkwise
