@@ -14,6 +14,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/array_changes.h"
 #include "frontend/lower/asking.h"
+#include "frontend/lower/call_shapes.h"
 #include "frontend/lower/twins.h"
 #include "frontend/lower/whole_records.h"
 #include "frontend/remote/stand_in.h"
@@ -219,8 +220,13 @@ std::optional<LiveLoop> Lowerer::run() {
   if (!outdated_) describe_uses(*flow);
   if (!outdated_) check_timing(*flow);
   if (!outdated_) check_copies();
+  // Reading one variable fills what it holds, which may be another's stand-in.
+  for (const auto& [index, object] : result_.stand_ins) {
+    outdated_ |= result_.lowered.facts[index].held && StandIn::of(object) == nullptr;
+  }
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
+  if (!all_methods_fit(program_, *flow)) throw Unsupported{"a call with the wrong arguments"};
   if ((entries_ || !result_.stand_ins.empty()) && collections_may_need_settings())
     throw Unsupported{"it may meet a package's values under changed settings"};
   refuse_finalisers(nest_, result_);

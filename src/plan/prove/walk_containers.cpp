@@ -229,8 +229,13 @@ bool Walker::has(const Term* container, const Term* key) {
 bool Walker::has(const Term* slot) {
   if (path_.written(slot) != nullptr || includes(present_, slot)) return true;
   const Term* parent = slot->parent();
-  if (parent != nullptr && (parent->type.kinds & kNone) != 0 &&
-      decided(terms_.is_none(parent)) != false) {
+  constexpr Kinds kUnhashable = kDicts | kinds_of(Kind::kList, Kind::kSet, Kind::kDeque);
+  const Heap& heap = terms_.heap();
+  const bool may_lack_hash =
+      slot->form == Form::kItem &&
+      (heap.object_kinds(heap.reach(slot->parts[1]->type)) & kUnhashable) != 0;
+  if (may_lack_hash || (parent != nullptr && (parent->type.kinds & kNone) != 0 &&
+                        decided(terms_.is_none(parent)) != false)) {
     add_once(path_.risks, terms_.has(slot));
   }
   return terms_.always_there(slot) || decide(terms_.has(slot));
@@ -307,6 +312,9 @@ void Walker::set(const Term* container, const Term* key, const Term* value) {
 
 void Walker::write(const Term* slot, const Term* value) {
   if (ended()) return;
+  // Its key is hashed anyway.
+  if (slot->form == Form::kItem && (slot->parent()->type.kinds & kNone) == 0)
+    std::erase(path_.risks, terms_.has(slot));
   // Only a method that changes a default leaves it with the class.
   const bool may_create = may_be_default(terms_, slot) && value->form != Form::kChanged;
   if (may_create && value == slot) return void(give_up());
