@@ -11,6 +11,7 @@ RELEASED = {
     3: "e89db2cbfc564da9",
     4: "2b775b7887771873",
     5: "ddb97a2525c584a0",
+    6: "c0445a244bffb10e",
 }
 
 FIELDS = re.compile(r"\b(?:CW_(?:(?:RE)?GROWN_)?FIELDS|archive)\(((?:[^()]|\([^()]*\))*)\)")
