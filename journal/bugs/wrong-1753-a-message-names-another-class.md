@@ -6,4 +6,6 @@
 
 **Cause.** A hook or a stand-in calls the bound method, where CPython calls the class's descriptor, and the two word this error differently.
 
+**Fix.** Open. Calling the descriptor mends it; see [wrong-1810](wrong-1810-messages-of-calls-with-wrong-arguments.md), which has the same cause among others.
+
 **Test.** `test_the_class_in_a_message_about_a_methods_keywords` in `tests/differential/test_bad_arguments.py`.

@@ -5,8 +5,9 @@
 **How it showed.** `Decimal("sNaN")` cannot be hashed, so CPython raises `TypeError` for `key in d` and `d.get(key)`. A split loop that does not use what it found goes on. It does raise for a list or a set as the key,
 and for the signalling NaN if the record goes on to write that key.
 
-**Cause.** Not traced. Probably a Decimal counts as always having a hash, so the lookup is dropped as one that cannot raise.
+**Cause.** The inference takes a Decimal always to have a hash, so the lookup is dropped as one that cannot raise.
 
-**Fix.** Open, and none was built. It was found in the release's last hour.
+**Fix.** Open. It was found in the release's last hour. Making `is_hashable` false for a key that may hold a Decimal mends it, and changed no written case or recorded plan.
+That came too late for 0.6, and its cost was not measured: every lookup by a Decimal then counts as one that may raise.
 
 **Test.** `test_unused_lookup_of_a_signalling_nan` is an expected failure.
