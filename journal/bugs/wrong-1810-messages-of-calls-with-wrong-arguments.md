@@ -14,7 +14,7 @@
 
 **Cause.** In each, a stand-in, a loop model or a guard takes the arguments before the real function does, as in [wrong-1750](wrong-1750-calls-with-bad-arguments.md).
 
-**Fix.** Open. It was found in the release's last hour, and each of these jobs fails in CPython too. One was built for the first, third and fourth rows, too late for 0.6: call a built-in method through its class's descriptor,
+**Fix.** Open. It was found in the release's last hour, and each of these jobs fails in CPython too. One was built for the first, third and fourth rows: call a built-in method through its class's descriptor,
 use no model of `reduce` if its second argument is not iterable, and check a lazy model's arguments with the generator itself or an empty list in place of a tuple. It passed the written cases and the recorded plans, and left the other two rows as they are.
 
-**Test.** `test_message_of_a_call_with_wrong_arguments` is an expected failure. It has the first, third and fourth rows.
+**Test.** `test_message_of_a_call_with_wrong_arguments` has the first, third and fourth rows, and the last as an expected failure.

@@ -90,7 +90,6 @@ def test_a_key_without_a_hash_raises_though_the_result_is_not_used(lookup):
     check(source, TABLE)
 
 
-@pytest.mark.known_issue("wrong-1753")
 def test_the_class_in_a_message_about_a_methods_keywords():
     check("def job(txns): return set().union([t.k for t in txns], key=abs)", TABLE)
 

@@ -5,15 +5,16 @@ import tables
 from harness import check
 
 TABLE = tables.awkward(120)
+OPEN = pytest.mark.known_issue("wrong-1810", raises=AssertionError)
 
 
-@pytest.mark.known_issue("wrong-1810", raises=AssertionError)
 @pytest.mark.parametrize(
     "call",
     [
         "list(groups.items(None))",
         "functools.reduce((t.small for t in txns), operator.add)",
         "[i for i, t in enumerate(1, txns)]",
+        pytest.param("__import__()", marks=OPEN),
     ],
 )
 def test_message_of_a_call_with_wrong_arguments(call):

@@ -14,6 +14,7 @@
 #include "frontend/demands/by_position.h"
 #include "frontend/demands/ranks.h"
 #include "frontend/demands/spread.h"
+#include "frontend/hooks/as_method.h"
 #include "frontend/hooks/key_order.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/positions.h"
@@ -163,6 +164,8 @@ class HookedCall {
         PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
     if ((name_ == Operation::kNext && !takes_iterator) ||
         (name_ == Operation::kItertoolsIslice && takes_a_glimpse(arguments)) ||
+        (name_ == Operation::kFunctoolsReduce && arguments.size() > 1 &&
+         Py_TYPE(arguments[1])->tp_iter == nullptr) ||
         (name_ == Operation::kZip && !zips_with_own_count(arguments)) ||
         (name_ == Operation::kNext && arguments.size() == 1 && ends_with_value(arguments[0]))) {
       name_.clear();
@@ -193,7 +196,7 @@ class HookedCall {
       if (model_name(function_, receiver_).empty())
         NativeType<Table>::of(argument.ptr()).is_handed_over = true;
     }
-    return function_(*arguments_, **keywords_);
+    return call_as_method(function_, arguments_, keywords_);
   }
 
  private:
@@ -282,9 +285,12 @@ class HookedCall {
 
   // The real function checks the arguments at once, as a generator would not.
   py::object start_stage(const Model& model) const {
+    const py::list empty;
     py::list harmless;
     for (py::handle argument : arguments_) {
-      harmless.append(draws_on_table(argument) ? py::tuple() : argument);
+      // Of the same type, in case a message names it.
+      const bool is_safe = PyGen_Check(argument.ptr()) || !draws_on_table(argument);
+      harmless.append(is_safe ? argument : py::handle(empty));
     }
     const py::object real = function_(*harmless, **keywords_);
     // In the lazy models it is reading ahead that makes errors differ.
@@ -399,6 +405,11 @@ PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count,
       return result;
     if (const py::object array = array_for(all[1], arguments, names)) return again_with(array, 2);
     if (std::ranges::none_of(arguments, involves_table) || current_run().rare_feature) {
+      if (names != nullptr && PyCFunction_Check(all[1]) &&
+          PyAnySet_Check(py::getattr(all[1], "__self__", py::none()).ptr())) {
+        const auto [positional, keywords] = unpack_call(arguments, names);
+        return call_as_method(all[1], positional, keywords);
+      }
       return call_as_it_stands(all[1], arguments, names);
     }
     if (all[1] == reinterpret_cast<PyObject*>(&PyTuple_Type) && count == 3 && names == nullptr) {

@@ -5,6 +5,7 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "frontend/demands/algebra.h"
+#include "frontend/hooks/as_method.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/stand_in.h"
 #include "program/operations.h"
@@ -162,7 +163,7 @@ py::object call_method(PyObject* self, std::string_view name, Stack arguments, P
   const bool looks_up =
       name == Operation::kGet || name == Operation::kSetDefault || name == Operation::kPop;
   const py::object method = (looks_up ? whole(self, why) : state(self).fill(why)).attr(name.data());
-  return method(*positional, **keywords);
+  return call_as_method(method, positional, keywords);
 }
 
 template <size_t kIndex>
