@@ -7,7 +7,7 @@ and for the signalling NaN if the record goes on to write that key.
 
 **Cause.** The inference takes a Decimal always to have a hash, so the lookup is dropped as one that cannot raise.
 
-**Fix.** Open. It was found in the release's last hour. Making `is_hashable` false for a key that may hold a Decimal mends it, and changed no written case or recorded plan.
-That came too late for 0.6, and its cost was not measured: every lookup by a Decimal then counts as one that may raise.
+**Fix.** Making `is_hashable` false for a key that may hold a Decimal mends it, and changed no written case or recorded plan.
+Its cost was not measured: every lookup by a Decimal then counts as one that may raise.
 
-**Test.** `test_unused_lookup_of_a_signalling_nan` is an expected failure.
+**Test.** `test_unused_lookup_of_a_signalling_nan` in `tests/differential/test_open_errors.py`.

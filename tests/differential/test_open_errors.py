@@ -29,7 +29,6 @@ def test_message_of_a_call_with_wrong_arguments(call):
     check(source, TABLE)
 
 
-@pytest.mark.known_issue("wrong-1811", raises=AssertionError)
 def test_unused_lookup_of_a_signalling_nan():
     source = """
         from decimal import Decimal

@@ -93,7 +93,9 @@ bool is_reflected_otherwise(const std::string& symbol, Kinds left, Kinds right, 
 
 bool Inferrer::is_hashable(const Abstract& key) const {
   const Kinds kinds = heap_.object_kinds(heap_.reach(key));
-  return (kinds & ~kinds_of(Kind::kTuple, Kind::kFrozenSet)) == 0;
+  // A signalling NaN has no hash.
+  return (kinds & ~kinds_of(Kind::kTuple, Kind::kFrozenSet)) == 0 &&
+         (heap_.everything_in(key).kinds & kDecimal) == 0;
 }
 
 bool Inferrer::is_slice(const Abstract& key) const {
