@@ -1,6 +1,7 @@
 """Library calls with bad arguments raise CPython's error, with its message, at the same time."""
 
 import itertools
+import math
 
 import pytest
 import tables
@@ -8,6 +9,10 @@ from harness import check
 
 TABLE = tables.awkward(12)
 ITERABLES = ["(v for v in (t.small, 2))", "[t.small]", "t.x", "one", "lambda: t", "own", "own.get"]
+
+
+def takes_one_argument(function):
+    return (getattr(function, "__text_signature__", None) or "").count(",") == 2
 
 
 def check_caught(*expressions):
@@ -116,3 +121,20 @@ def test_a_dataclasss_options_need_not_be_bools():
             return [repr(Pair(t.k)) for t in txns]
     """
     check(source, TABLE)
+
+
+@pytest.mark.parametrize("arguments", ["", "t.x, t.small", "t.small, 2, t.x"])
+@pytest.mark.parametrize("use", ["{}", "total += {}", "total += {} < 3"])
+def test_a_function_of_math_with_another_number_of_arguments(arguments, use):
+    takes_one = [name for name, each in vars(math).items() if takes_one_argument(each)]
+    assert {"floor", "sqrt", "ulp"} <= set(takes_one)
+    for name in takes_one:
+        source = f"""
+            import math
+            def job(txns):
+                total = 0
+                for t in txns:
+                    {use.format(f"math.{name}({arguments})")}
+                return total
+        """
+        check(source, TABLE, cuts=(4,))

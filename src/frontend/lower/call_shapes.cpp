@@ -92,7 +92,8 @@ bool may_fit_function(const std::string& name, pybind11::handle callee, size_t p
   if (callee && PyCFunction_Check(callee.ptr())) {
     const int flags = PyCFunction_GET_FLAGS(callee.ptr());
     if ((flags & METH_KEYWORDS) == 0 && !keywords.empty()) return false;
-    if ((flags & METH_O) != 0 && positional != 1) return false;
+    // The stages that know math's functions count their arguments themselves.
+    if ((flags & METH_O) != 0 && positional != 1 && !name.starts_with("math.")) return false;
   }
   return fits(functions, name, positional, keywords);
 }
