@@ -781,6 +781,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-916: A format hid a read that changes something](wrong-916-a-format-hid-a-read.md)
 - [wrong-919: A generator's effects on a variance's arithmetic, or on weights, came too early](wrong-919-a-generator-s-effects-on-a-mean.md)
 - [wrong-1005: A job's `log.info` vanished, and its tracebacks had no lines](wrong-1005-logs-and-tracebacks.md)
+- [wrong-1812: `tuple` in a parameter copies a large tuple](wrong-1812-tuple-in-a-parameter-copies.md)
 
 ## Other causes
 

@@ -1,4 +1,4 @@
-"""Errors of faulty jobs that are not yet CPython's (docs/known-issues.md)."""
+"""Rare errors and identities, some of which are not yet CPython's (docs/known-issues.md)."""
 
 import pytest
 import tables
@@ -36,5 +36,34 @@ def test_unused_lookup_of_a_signalling_nan():
             prices = {}
             for t in txns:
                 prices.get(Decimal("sNaN") if t.seq == 77 else t.price)
+    """
+    check(source, TABLE)
+
+
+@pytest.mark.known_issue("wrong-1811", raises=AssertionError)
+def test_unused_lookup_of_a_signalling_nan_in_a_dict_that_other_records_write():
+    source = """
+        from decimal import Decimal
+        def job(txns):
+            prices = {}
+            for t in txns:
+                price = Decimal("sNaN") if t.seq == 77 else t.price
+                is_known = price in prices
+                if t.seq == 77:
+                    continue
+                prices[price] = 1
+            return prices
+    """
+    check(source, TABLE)
+
+
+@pytest.mark.known_issue("wrong-1812", raises=AssertionError)
+def test_large_tuple_through_a_parameter_that_is_tuple():
+    source = """
+        def convert(kind, items):
+            return kind(items)
+        def job(txns):
+            sizes = tuple(t.small for t in txns)
+            return convert(tuple, sizes) is sizes
     """
     check(source, TABLE)
