@@ -281,6 +281,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [Midway, on a team's batch](midway-on-a-teams-batch.md)
 - [The last check of answers in release 0.6](last-check-of-answers-in-0-6.md)
 - [The last check of release 0.4](last-check-of-0-4.md)
+- [The last check of release 0.6](last-check-of-0-6.md)
 - [Generating jobs where mechanisms meet](mixed-jobs.md)
 - [The speed of releases 0.1 and 0.2](figures-of-0-1-and-0-2.md)
 - [The figures of releases 0.4 and 0.5](figures-of-0-4-and-0-5.md)

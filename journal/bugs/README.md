@@ -579,6 +579,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1620: A slow cell holds writes up for over 2 s (open)](hang-1620-a-slow-cell-swamped-itself.md)
 - [hang-1722: A lone job was put off until its timeout](hang-1722-a-lone-job-was-put-off-for-ever.md)
 - [hang-1723: Writes wait at the nodes of a zone that returns (open)](hang-1723-writes-wait-at-a-zone-that-returns.md)
+- [hang-1782: Gets wait while a former leader is on a slow link (open)](hang-1782-gets-wait-beside-a-slow-link.md)
 - [hang-1621: A new leader doubted every node that had many replicas](hang-1621-a-new-leader-doubted-every-node.md)
 - [hang-1622: A new copy fetched from the holder of every chunk](hang-1622-a-new-copy-fetched-every-chunk.md)
 - [hang-1034: Cutting some of the leader's connections stalled writes for 6 s](hang-1034-stuck-connections.md)
@@ -810,6 +811,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - wrong-1754: [A frozenset in an unrolled table came back in another order](wrong-1754-a-frozenset-in-an-unrolled-table.md)
 - wrong-1755: [A loop over a deque inside a list raised that it had changed](wrong-1755-a-queue-inside-a-list.md)
 - promise-1780: [A client that only ran jobs never learnt that the environments had changed](promise-1780-a-client-never-learnt-of-an-environment.md)
+- promise-1781: [The first job after an environment's removal is refused](promise-1781-a-job-after-an-environment-has-gone.md)
 - [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
 - [`down` stopped nothing after the cluster's folder was moved](bug-down-missed-a-moved-cluster.md)
 - [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
