@@ -96,6 +96,6 @@ Each writer sends its batches in turn, so waits from when they were due add up. 
 ### Answers
 
 - Each of the 60 jobs ran once more on 3 million records in 498 ranges, on the same nodes. All 60 answers were CPython's.
-- TIMED
+- Four timed answers of the first everyday phase, of four light jobs, were compared with CPython's on all 622 million records and the writes, and were exact. No timed answer from a phase with a fault was checked.
 - The history checker ran beside the faults, with 1,982 acknowledged batches. 2,784 reads and jobs were exact, and none was wrong. Another 491 were ambiguous, as six writes' outcomes stayed undecided.
   **Its closing round did not finish, which it reports as two violations.** That round asks each node in turn, and its 90 s ran out at the 327th, with no call failed. So the last read of the whole table, which would have decided those writes, was not made.
