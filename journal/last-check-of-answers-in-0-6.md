@@ -3,6 +3,19 @@
 An independent tester (a model), who wrote none of the code, looked for wrong answers and crashes where [narrow rows](narrow-rows.md), [numbered objects](numbered-objects.md), [state in classes](state-in-classes.md),
 [columns and live prints](what-the-driver-does-with-large-collections.md) and [the planner](one-planner.md) meet the older mechanisms. The machine's load was 75 to 115, so nothing was timed.
 
+## On `7d818f1b`, the release
+
+It is `215ba878` with three small fixes to calls and lookups.
+
+| what | runs | wrong |
+|---|--:|--:|
+| all 39 of the repository's program generators, 180 or 190 new seeds each, from 598,368,000 | 7,340 | 0 |
+| the simulator, on new seeds | 850 | 0 |
+| cases that were changed at random, on their author's build of those fixes | 9,836 | 1, which is [wrong-1812](bugs/wrong-1812-tuple-in-a-parameter-copies.md). Nine more were set aside |
+| lookups of keys without a hash | 900 | 6, which are what is left of [wrong-1811](bugs/wrong-1811-an-unused-lookup-of-a-signalling-nan.md) |
+
+No job ran on real nodes of this build.
+
 ## On `215ba878`: no wrong answer and no crash
 
 Every seed was new, and every job ran on Python 3.11.
@@ -18,7 +31,7 @@ Every seed was new, and every job ran on Python 3.11.
 
 ## What the search found before
 
-It began on `dcc6d2c3`. All but the last two were fixed, and their scripts pass on `215ba878`.
+It began on `dcc6d2c3`. The last two are fixed in part. The others are fixed, and their scripts pass on `215ba878`.
 
 | bug | shape | found by |
 |---|---|---|
