@@ -279,6 +279,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [A team's code on many machines](a-team-on-many-machines.md)
 - [The last runs of 0.6 on separate machines](last-runs-on-machines.md)
 - [Midway, on a team's batch](midway-on-a-teams-batch.md)
+- [The final score of release 0.6](final-score-of-0-6.md)
 - [The last check of answers in release 0.6](last-check-of-answers-in-0-6.md)
 - [The last check of release 0.4](last-check-of-0-4.md)
 - [The last check of release 0.6](last-check-of-0-6.md)
