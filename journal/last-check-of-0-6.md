@@ -1,7 +1,7 @@
 # The last check of release 0.6
 
 A model that had written none of the product recorded what clients sent and got back while nodes failed, and checked it against the promises.
-It did so on builds from `dcc6d2c3` to `85c00ebc`, and again on the release, `215ba878`. **Neither check saw a loss, a wrong answer or a crash.**
+It did so on builds from `dcc6d2c3` to `85c00ebc`, again on `215ba878`, and in a short form on the release, `7d818f1b`, which has three more fixes of the splitter. **No check saw a loss, a wrong answer or a crash.**
 It extended [the history checker](history-checker.md) with scripts that are not in the repository. All nodes ran on one machine, mostly at a load of 40 to 140 on 32 cores.
 
 ## Promises, and how each was checked
@@ -24,25 +24,27 @@ The history runs had TLS, three zones and a network namespace for each node. The
 
 ## Counts
 
-| | earlier builds | `215ba878` |
-|---|--:|--:|
-| history runs, on 5 nodes and on 12 to 24 in cells | 10 | 4 |
-| calls | 78,449 | 27,171 |
-| acknowledged batches | 16,883 | 5,772 |
-| exact reads / jobs among them | 36,031 / 7,365 | 12,284 / 2,587 |
-| faults | 173 | 75 |
-| saves that were struck while they staged, all acknowledged and whole | 89 | 58 |
-| give-ups amid purges / intervals emptied | 20 / 87 | 5 / 9 |
-| violations | 0 | 0 |
+| | earlier builds | `215ba878` | `7d818f1b` |
+|---|--:|--:|--:|
+| history runs, on 5 nodes and on 12 to 24 in cells | 10 | 4 | 3 |
+| calls | 78,449 | 27,171 | 9,346 |
+| acknowledged batches | 16,883 | 5,772 | 1,983 |
+| exact reads / jobs among them | 36,031 / 7,365 | 12,284 / 2,587 | 4,339 / 952 |
+| faults | 173 | 75 | 25 |
+| saves that were struck while they staged, all acknowledged and whole | 89 | 58 | 26 |
+| give-ups amid purges / intervals emptied | 20 / 87 | 5 / 9 | 2 / 4 |
+| violations | 0 | 0 | 0 |
 
-On the release, at least 1,168 wide writes went unvouched, and the longest time without an acknowledgement was 8 s.
+On `215ba878`, at least 1,168 wide writes went unvouched, and the longest time without an acknowledgement was 8 s.
 The upgrade passed its 32 checks, the backups their 66 and the runners their 24. In 8 cases 0.5 was started on this release's folders: it served nothing, and harmed nothing.
+On `7d818f1b` the upgrade of 12 nodes, the backups and the runners passed again, and the tarball, the wheel and the unpacked .deb each ran a job outside the checkout.
 
 **Planted errors.** Each history was checked again with a lost record, a stale read and a changed answer, and each was caught. The checks of saves and give-ups caught a record that was taken away.
 
 ## The scripts of earlier bugs
 
-Of 372, 362 passed on the release at the first try. One more needs release 0.3, and was not run.
+Of 372, 362 passed on `215ba878` at the first try. One more needs release 0.3, and was not run.
+On `7d818f1b` only 55 quick ones about the store were run: 51 passed, and the rest are two known issues and two stale set-ups.
 
 | did not pass | why |
 |---|---|
@@ -53,7 +55,7 @@ Of 372, 362 passed on the release at the first try. One more needs release 0.3, 
 | 1 | an overload, in which 9 of 40 jobs finished where 10 must. It times itself first, and the machine's load changed. Run once more, 12 finished |
 | 1 | a long job under restarts, whose set-up failed because the job was too quick. Run once more, it passed |
 
-In the first check, three others failed. A job took 2.03 s against a limit of 2 at a load of 130, and 0.3 s on quiet cores. One script was started with SIGINT ignored. In one, scikit-learn's threads spun for ten minutes. All three passed on the release.
+In the first check, three others failed. A job took 2.03 s against a limit of 2 at a load of 130, and 0.3 s on quiet cores. One script was started with SIGINT ignored. In one, scikit-learn's threads spun for ten minutes. All three passed on `215ba878`.
 
 ## Finds
 
