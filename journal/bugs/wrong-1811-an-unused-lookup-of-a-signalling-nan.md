@@ -10,6 +10,7 @@ and for the signalling NaN if the record goes on to write that key.
 **Fix.** Making `is_hashable` false for a key that may hold a Decimal mends it, and changed no written case or recorded plan.
 Its cost was not measured: every lookup by a Decimal then counts as one that may raise.
 
-**Still open** where other records write the dict: 6 of the 900 loops differ, where 28 did. That was not traced. The prover has its own test of whether a key may lack a hash ([wrong-1752](wrong-1752-arguments-that-a-built-in-does-not-take.md)), and is the likely cause.
+That left 6 of the 900 loops wrong, where other records write the dict. The prover has its own test of whether a key may lack a hash ([wrong-1752](wrong-1752-arguments-that-a-built-in-does-not-take.md)), and it now knows of Decimals too.
+Eleven ordinary loops with Decimal keys took the same paths before and after that second fix.
 
-**Test.** `test_unused_lookup_of_a_signalling_nan` in `tests/differential/test_open_errors.py`. The one after it is an expected failure.
+**Test.** `test_unused_lookup_of_a_signalling_nan` in `tests/differential/test_open_errors.py`, and the one after it.

@@ -4,8 +4,8 @@
 
 **How it showed.** For a tuple that stays in the cluster, `convert(tuple, sizes) is sizes` is False, where CPython gives the same object. So is `[tuple][0](sizes) is sizes`. The items are right, and so is `tuple(sizes) is sizes`.
 
-**Cause.** Not traced. Such a tuple is [a view](../what-the-driver-does-with-large-collections.md). Probably the call gives the real tuple behind it, and `is` then compares that with the view.
+**Cause.** Such a tuple is [a view](../what-the-driver-does-with-large-collections.md). The call gives the real tuple behind it, and `is` then compares that with the view.
 
-**Fix.** Open, and none was built. It was found after the release's last change.
+**Fix.** `is` takes a view that has been made real for the object that was made.
 
-**Test.** `test_large_tuple_through_a_parameter_that_is_tuple` is an expected failure.
+**Test.** `test_large_tuple_through_a_parameter_that_is_tuple`.

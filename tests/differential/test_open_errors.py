@@ -40,7 +40,6 @@ def test_unused_lookup_of_a_signalling_nan():
     check(source, TABLE)
 
 
-@pytest.mark.known_issue("wrong-1811", raises=AssertionError)
 def test_unused_lookup_of_a_signalling_nan_in_a_dict_that_other_records_write():
     source = """
         from decimal import Decimal
@@ -57,7 +56,6 @@ def test_unused_lookup_of_a_signalling_nan_in_a_dict_that_other_records_write():
     check(source, TABLE)
 
 
-@pytest.mark.known_issue("wrong-1812", raises=AssertionError)
 def test_large_tuple_through_a_parameter_that_is_tuple():
     source = """
         def convert(kind, items):

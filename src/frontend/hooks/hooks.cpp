@@ -101,11 +101,18 @@ PyObject* hook_id(PyObject* /*module*/, PyObject* object) {
   });
 }
 
+// A view that has been made real is the same object as what was made, which a call may give back.
+py::handle unless_made_real(PyObject* object) {
+  if (!NativeType<StandInView>::is(object)) return object;
+  const py::handle real = NativeType<StandInView>::of(object).real;
+  return real ? real : object;
+}
+
 PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&]() -> py::object {
     CW_CHECK(count == 2);
-    const py::handle left = arguments[0];
-    const py::handle right = arguments[1];
+    const py::handle left = unless_made_real(arguments[0]);
+    const py::handle right = unless_made_real(arguments[1]);
     if (left.is(right) && current_run().has_shared_texts && PyUnicode_CheckExact(left.ptr()))
       give_up_model(kCopies);
     if (left.is(right) || Py_TYPE(left.ptr()) != Py_TYPE(right.ptr())) {
