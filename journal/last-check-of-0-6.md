@@ -1,7 +1,7 @@
 # The last check of release 0.6
 
 A model that had written none of the product recorded what clients sent and got back while nodes failed, and checked it against the promises.
-It did so on builds from `dcc6d2c3` to `85c00ebc`, again on `215ba878`, and in a short form on the release, `7d818f1b`, which has three more fixes of the splitter. **No check saw a loss, a wrong answer or a crash.**
+It did so on builds from `dcc6d2c3` to `85c00ebc`, again on `215ba878`, and in a short form on `7d818f1b`, which has three more fixes of the splitter. **No check saw a loss, a wrong answer or a crash.**
 It extended [the history checker](history-checker.md) with scripts that are not in the repository. All nodes ran on one machine, mostly at a load of 40 to 140 on 32 cores.
 
 ## Promises, and how each was checked
@@ -38,6 +38,9 @@ The history runs had TLS, three zones and a network namespace for each node. The
 On `215ba878`, at least 1,168 wide writes went unvouched, and the longest time without an acknowledgement was 8 s.
 The upgrade passed its 32 checks, the backups their 66 and the runners their 24. In 8 cases 0.5 was started on this release's folders: it served nothing, and harmed nothing.
 On `7d818f1b` the upgrade of 12 nodes, the backups and the runners passed again, and the tarball, the wheel and the unpacked .deb each ran a job outside the checkout.
+
+The release's source is `fc5fcd20`, with two fixes more. Their author ran the tester's short form on it, unchanged but for the seed: 13,699 calls under 24 faults, 19 saves struck while they staged, 2 give-ups, the upgrade, the backups and the runners, with no violation.
+The same 51 of 55 scripts passed.
 
 **Planted errors.** Each history was checked again with a lost record, a stale read and a changed answer, and each was caught. The checks of saves and give-ups caught a record that was taken away.
 

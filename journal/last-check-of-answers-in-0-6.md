@@ -3,7 +3,11 @@
 An independent tester (a model), who wrote none of the code, looked for wrong answers and crashes where [narrow rows](narrow-rows.md), [numbered objects](numbered-objects.md), [state in classes](state-in-classes.md),
 [columns and live prints](what-the-driver-does-with-large-collections.md) and [the planner](one-planner.md) meet the older mechanisms. The machine's load was 75 to 115, so nothing was timed.
 
-## On `7d818f1b`, the release
+## On `fc5fcd20`, the release's source
+
+It mends the rest of wrong-1811, and wrong-1812. The author of those fixes ran the tester's scripts on it: 9,020 jobs of the 39 generators and 1,150 simulator seeds, from 599,235,000, and the 900 lookups. None was wrong.
+
+## On `7d818f1b`
 
 It is `215ba878` with three small fixes to calls and lookups.
 
