@@ -15,6 +15,7 @@ extern const uint32_t kOldestProtocol;
 
 // In force until some upgrade has been finished. No earlier one can share a cluster with another.
 inline constexpr uint32_t kFirstRollingProtocol = 6;
+inline constexpr uint32_t kProtocolOf07 = 7;
 
 // What a struct's `archive.format()` is under that protocol.
 constexpr uint32_t format_of_protocol(uint32_t protocol) {

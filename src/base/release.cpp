@@ -3,7 +3,7 @@
 
 namespace chunkwise {
 
-const uint32_t kProtocol = 6;
+const uint32_t kProtocol = 7;
 const uint32_t kOldestProtocol = 6;
 
 }  // namespace chunkwise

@@ -36,7 +36,7 @@ def test_an_upgrade_is_rolled_back_done_again_and_finished_under_load(fleet):
 
     with load.running(CLIENTS, pause=0.1):
         roll(new, 0)
-        assert "Build next (protocol 7): nodes " in fleet.succeed("status")
+        assert "Build next (protocol 8): nodes " in fleet.succeed("status")
         assert "first upgrade it" in fleet.command("finish-upgrade").stderr
         # Zone 0 alone has the new build, so what this node held is borrowed meanwhile.
         fleet.succeed("can-stop", fleet.addresses[3], "--wait=120")
@@ -47,13 +47,13 @@ def test_an_upgrade_is_rolled_back_done_again_and_finished_under_load(fleet):
         roll(new, 1, 2)
         assert "can be rolled back" in fleet.succeed("status")
         roll(old, 2, 1, 0)
-        assert {node["protocol"] for node in fleet.status()["nodes"]} == {6}
+        assert {node["protocol"] for node in fleet.status()["nodes"]} == {7}
 
         # In this order neither build has a copy of every range.
         for node in range(6):
             fleet.roll_node(node, new)
             load.wait_for_each_kind(CLIENTS)
-        assert "Protocol 7 is in force" in fleet.succeed("finish-upgrade")
+        assert "Protocol 8 is in force" in fleet.succeed("finish-upgrade")
         load.wait_for_each_kind(CLIENTS)
 
         fleet.succeed("can-stop", fleet.addresses[5], "--wait=120")
@@ -68,5 +68,5 @@ def test_an_upgrade_is_rolled_back_done_again_and_finished_under_load(fleet):
     # Now the new format is all that they have to go by.
     fleet.stop(range(6), signal.SIGKILL)
     fleet.start(range(6), new)
-    assert fleet.status()["protocol"] == 7
+    assert fleet.status()["protocol"] == 8
     load.check()

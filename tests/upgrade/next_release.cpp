@@ -12,8 +12,8 @@
 
 namespace chunkwise {
 
-const uint32_t kProtocol = 7;
-const uint32_t kOldestProtocol = 6;
+const uint32_t kProtocol = 8;
+const uint32_t kOldestProtocol = 7;
 const char* const worker::kBuildStamp = "next";
 
 namespace jobs {
