@@ -25,7 +25,9 @@ struct HeldCollection {
   TableLink* job = nullptr;  // The link to the job's own table.
   ScratchLink::Ptr table;
   RowFormat format;
-  bool in_order = false;       // Positions rise with the table's key.
+  // The table's key gives the collection's order; otherwise the positions do. The positions of a
+  // sorted or reversed list are those from before, and only break ties.
+  bool in_order = false;
   int64_t position_bound = 0;  // Above every position, and none is negative.
 
   py::object specimen;  // An empty container of the same type, and with the same factory.

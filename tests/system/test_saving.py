@@ -227,6 +227,57 @@ def test_a_held_result_is_saved_as_one_in_the_driver_is(start_cluster):
     assert saved[0] == saved[1]
 
 
+def rearranged(rows, way):
+    items = [(r.n * 7919 % 1009, r.n) for r in rows if r.n % 5]
+    if way == "sorted as built":
+        return sorted((r.n * 7919 % 1009, r.text) for r in rows)
+    if way == "sorted by a key":
+        return sorted(items, key=lambda item: -item[0])
+    if way == "sorted in place":
+        items.sort(reverse=True)
+        return items
+    if way == "entries":
+        return sorted({r.text: r.n % 13 for r in rows}.items(), key=lambda entry: entry[1])
+    if way == "members":
+        return sorted({-r.n for r in rows})
+    if way == "most common":
+        return collections.Counter(r.n * r.n % 1009 for r in rows).most_common()
+    if way == "backwards":
+        return items[::-1]
+    if way == "reversed":
+        return list(reversed(sorted(items)))
+    if way == "a slice":
+        return sorted(items)[100:-100]
+    if way == "a copy":
+        return sorted(items).copy()
+    if way == "a column":
+        _, numbers = zip(*sorted(items))
+        return list(numbers)
+    if way == "a tuple":
+        return tuple(sorted(items))
+    items = sorted(items)
+    items.append((-1, -1))
+    return items
+
+
+WAYS = """sorted as built, sorted by a key, sorted in place, entries, members, most common,
+backwards, reversed, a slice, a copy, a column, a tuple, appended to"""
+
+
+def test_a_rearranged_list_is_saved_in_its_new_order(start_cluster):
+    db = start_cluster(2, hold_above=10).connect()
+    rows = db.create_table("rows", {"n": "int", "text": "str"}, "n")
+    rows.load({"n": n, "text": f"text {n * 31 % 5000}"} for n in range(5000))
+    records, wrong = list(rows.scan()), []
+    for number, way in enumerate(way.strip() for way in WAYS.split(",")):
+        rows.save(rearranged, {"way": way}, to=f"saved{number}")
+        items = (i if type(i) is tuple else (i,) for i in rearranged(records, way))
+        saved = [tuple(record.values()) for record in db.table(f"saved{number}").scan()]
+        if saved != [(position, *item) for position, item in enumerate(items)]:
+            wrong.append(way)
+    assert not wrong
+
+
 def features(rows, keys):
     return [{"text": r.text * 40, "id": r.n * 7919 % keys, "big": r.n} for r in rows]
 

@@ -138,7 +138,7 @@ ScratchLink::Ptr FlatResult::as_rows(std::span<const Column> columns,
                                      std::vector<ColumnIndex> key) const {
   GatherRequest request;
   Schema& schema = request.schema;
-  RowPass pass(*rows_.held, {.name = "the records", .operands = uint32_t(columns.size() + 1)});
+  RowPass pass(*rows_.held, {.name = "the records", .operands = uint32_t(columns.size())});
   analysis::Builder& out = pass.out;
   std::vector<Register> fields;
   for (size_t i = 0; i < columns.size(); ++i) {
@@ -151,12 +151,14 @@ ScratchLink::Ptr FlatResult::as_rows(std::span<const Column> columns,
     if (columns[i].type == ColumnType::kFloat && std::ranges::count(key, i) > 0)
       out.branch(out.compare(field, "!=", field), [&] { out.stop(); });
   }
-  fields.push_back(pass.field(rows_.held->format.position));
   out.emit(0, std::move(fields));
+  Output output = output_of_copies(schema);
+  output.ticks = request.position = add_column(schema, ColumnType::kInt);
   schema.key = std::move(key);
-  schema.key.push_back(add_column(schema, ColumnType::kInt));
+  schema.key.push_back(*output.ticks);
+  output.schema = schema;
   try {
-    for (const WrittenRun& written : pass.run({output_of_copies(schema)}, rows_.keys).runs) {
+    for (const WrittenRun& written : pass.run({std::move(output)}, rows_.keys).runs) {
       request.runs.push_back(written.run);
     }
   } catch (const CannotRegroup&) {

@@ -18,8 +18,9 @@ class FlatResult {
   // What each field is in some row: those of its key, and then those of its value.
   std::vector<std::set<Kind>> kinds() const;
 
-  // A scratch table with the fields as `columns`, and then the position. It is in the order of the
-  // `key` among those, and then of the position. Null if a value cannot be converted so.
+  // A scratch table with the fields as `columns`, and then a count of the rows as they lie, which
+  // for a list is its order. It is in the order of the `key` among those, and then of that count.
+  // Null if a value cannot be converted so.
   ScratchLink::Ptr as_rows(std::span<const Column> columns, std::vector<ColumnIndex> key) const;
 
  private:
