@@ -89,6 +89,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [Streams from Kafka, exactly once](streams-from-kafka.md)
 - [What backups and streams assume of S3 and Kafka](s3-and-kafka-reviewed.md)
 - [What a stream can know of its topic](what-a-stream-can-know.md)
+- [One snapshot for a query that another library runs](one-snapshot-for-a-foreign-query.md)
 
 ## Jobs: processes and fixed costs
 

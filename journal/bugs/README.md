@@ -184,6 +184,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-1004: Parameters and results lost what pickle leaves out](wrong-1004-values-lost-what-pickle-leaves-out.md)
 - [wrong-1006: Returned records did not act as scanned ones](wrong-1006-returned-records-were-namespaces.md)
 - [wrong-913: A memmap in a job is no longer mapped](wrong-913-what-a-mapped-file-loses.md)
+- [wrong-1940: Polars's and DuckDB's values were changed on the way in](wrong-1940-frames-were-changed-on-the-way-in.md)
+- [wrong-1941: DuckDB read amounts ten times off, and mixed snapshots](wrong-1941-duckdb-misread-a-table.md)
 
 ## Input was read on a guess
 
@@ -251,6 +253,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-1013: A load into a new table dropped rows that shared a key](loss-1013-a-load-dropped-rows-of-one-key.md)
 - [file-1014: A float32 in a folder's name, and two ambiguous names in Parquet](file-1014-float32-and-names-in-parquet.md)
 - [promise-1481: A restore accepts a mistyped owner](promise-1481-a-mistyped-owner.md)
+- [loss-1927: A load into a table that exists dropped its own rows](loss-1927-a-load-dropped-its-own-rows.md)
+- [loss-1929: `set_retention("ts", 90)` kept 90 seconds](loss-1929-retention-without-a-unit.md)
 
 ## What might be the last copy was removed, or went unchecked
 
@@ -342,6 +346,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-735: A save just after a tag was refused](promise-735-a-save-just-after-a-tag.md)
 - [promise-810: A stranger's tag took the place of a lease](promise-810-a-strangers-tag.md)
 - [promise-811: An append at a young tag was refused, where one at an old tag was made](promise-811-an-append-at-a-young-tag.md)
+- [promise-2123: A `Table` refused a column that another client had added](promise-2123-a-column-that-another-client-added.md)
 
 ## A stream went on without being sure
 
@@ -668,6 +673,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [hang-475: A restart in a shuffle ended a job with "two rows have the same key"](hang-475-rows-that-were-forwarded-twice.md)
+- [loss-1928: The advised retry of a load took what was left of its source](loss-1928-a-retry-loaded-what-was-left.md)
 
 ## A copy was counted that was not there
 

@@ -1,11 +1,30 @@
 """Arrow's arrays and tables, as the values that they stand for."""
 
+import contextlib
 import sys
 from collections.abc import Mapping
 from typing import Any
 
 from .calendars import refuse_old_dates
 from .errors import InvalidInput
+
+_KNOWN_EXTENSIONS = (
+    "arrow.uuid",
+    "arrow.json",
+    "arrow.bool8",
+    "arrow.fixed_shape_tensor",
+    "geoarrow.",
+)
+
+
+def need_pyarrow() -> Any:
+    """Earlier ones cannot convert the text that Polars gives."""
+    with contextlib.suppress(ImportError):
+        import pyarrow
+
+        if int(pyarrow.__version__.partition(".")[0]) >= 18:
+            return pyarrow
+    raise InvalidInput("this needs pyarrow 18 or later: pip install --upgrade pyarrow")
 
 
 def values_of(name: str, array: Any) -> list[Any]:
@@ -31,10 +50,12 @@ def plain_column(column: Any) -> Any:
 
 
 def _as_text(column: Any) -> Any:
-    """UUIDs and JSON, as they would be in CSV."""
+    """UUIDs and JSON, as they would be in CSV, and bools that take a byte."""
     pyarrow, kind = sys.modules["pyarrow"], getattr(column.type, "extension_name", None)
     if kind == "arrow.uuid":
         return pyarrow.array([each and str(each) for each in column.to_pylist()], "large_string")
+    if kind == "arrow.bool8":
+        return column.cast("int8").cast("bool")
     return column.cast(column.type.storage_type) if kind == "arrow.json" else column
 
 
@@ -45,7 +66,7 @@ def _without_views(column: Any) -> Any:
     values = str(column.type.value_type if is_dictionary else column.type)
     if values not in ("string_view", "binary_view"):
         return column
-    plain = pyarrow.type_for_alias(f"large_{values.removesuffix('_view')}")
+    plain = need_pyarrow().type_for_alias(f"large_{values.removesuffix('_view')}")
     return column.cast(
         pyarrow.dictionary(column.type.index_type, plain) if is_dictionary else plain
     )
@@ -54,7 +75,7 @@ def _without_views(column: Any) -> Any:
 def _unknown_type_in(field: Any) -> str | None:
     kind = getattr(field.type, "extension_name", None)
     kind = kind or (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
-    if kind and not kind.startswith(("arrow.", "geoarrow.")):
+    if kind and not kind.startswith(_KNOWN_EXTENSIONS):
         return str(kind)
     inner = (field.type.field(place) for place in range(field.type.num_fields))
     return next(filter(None, map(_unknown_type_in, inner)), None)

@@ -12,6 +12,7 @@ from typing import Any
 from .arrow import plain_column, values_of, with_index
 from .columns import OUT_OF_YEARS, pack_column
 from .errors import InvalidInput
+from .nested import as_json_text
 from .records import PackedColumn, pack
 
 Columns = Mapping[str, str]  # Names and types.
@@ -76,8 +77,8 @@ def pack_keys(columns: Columns, rows: Any) -> bytes:
     return pack_batch(columns, rows)
 
 
-def updated_columns(columns: Columns, rows: Any, before: int = 0) -> Columns:
-    """Those that `rows`, a frame or a list of dicts, name. A dict cannot leave one out, since that
+def names_updated_by(rows: Any, before: int = 0) -> list[Any]:
+    """`rows` is a frame or a list of dicts. A dict cannot leave a column out, since that
     could mean either "set it to None" or "leave it". `before` records came before these."""
     if is_frame(rows) or is_arrow(rows):
         names = list(with_frame_index(rows)) if is_frame(rows) else with_index(rows).schema.names
@@ -91,8 +92,12 @@ def updated_columns(columns: Columns, rows: Any, before: int = 0) -> Columns:
                     "the same; send them apart"
                 )
     else:
-        return columns
-    _check_names(columns, names)
+        return []
+    return list(names)
+
+
+def updated_columns(columns: Columns, rows: Any) -> Columns:
+    _check_names(columns, names := names_updated_by(rows))
     return {name: columns[name] for name in names} or columns
 
 
@@ -235,6 +240,8 @@ def _pack_ascii(name: str, series: Any) -> PackedColumn | None:
 def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColumn:
     kind = declared.rstrip("?")
     column = plain_column(column)
+    if column.type.num_fields and kind == "str":
+        column = as_json_text(name, column)
     whole = column.combine_chunks() if hasattr(column, "chunks") else column
     if hasattr(whole, "dictionary_decode"):
         whole = whole.dictionary_decode()

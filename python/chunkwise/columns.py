@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import numbers
 import operator
+import uuid
 from array import array
 from collections.abc import Callable, Sequence
 from datetime import MAXYEAR, MINYEAR, UTC, date, datetime
@@ -75,6 +76,8 @@ def _to_timestamp(value: Any) -> int:
 def _to_utf8(value: Any) -> bytes:
     if _is_day(value):
         value = date.isoformat(value)
+    elif isinstance(value, uuid.UUID):
+        value = str(value)
     if not isinstance(value, str):
         raise TypeError
     try:

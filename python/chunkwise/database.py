@@ -20,7 +20,7 @@ from .job import Function, Job, job_path
 from .parquet import ParquetFiles
 from .reading import table_path
 from .records import Record
-from .sources import TextFiles, resolve
+from .sources import TextFiles, resolved
 from .table import Table
 from .transport import CHANGE_SHARE, DEFAULT_TIMEOUT, Request, Transport
 from .users import Users
@@ -81,7 +81,18 @@ class Database:
     ) -> Table:
         """`Table.load`, but a table that does not exist is made with the columns that `source`
         has, which are shown on standard error. `types` overrides those of some."""
-        source, key = resolve(source, reading), _key_columns(key)
+        names = _key_columns(key)
+        with resolved(source, reading) as records:
+            return self._load(name, records, names, types, reading)
+
+    def _load(
+        self,
+        name: str,
+        source: Any,
+        key: list[str],
+        types: Mapping[str, str] | None,
+        reading: dict[str, Any],
+    ) -> Table:
         if isinstance(source, TextFiles):
             table_path(name)
             reading |= {"key": key, "types": types or {}}
@@ -95,7 +106,6 @@ class Database:
             key = [source.column_called(each, known) for each in key]
             types = {source.column_called(n, known): kind for n, kind in (types or {}).items()}
         if table is None:
-            reading["repeats"] = reading.get("repeats") or "refuse"
             wanted = _describe(name, infer_columns(source, key, types or {}), key)
             try:
                 return self._make_table(wanted, source, reading)
@@ -144,17 +154,16 @@ class Database:
         self._transport.change("DELETE", table_path(name), None, timeout, **query)
 
     def tag(
-        self, name: str, keep: timedelta | float | None = None, *, timeout: float = DEFAULT_TIMEOUT
+        self, name: str, keep: timedelta | None = None, *, timeout: float = DEFAULT_TIMEOUT
     ) -> Record:
-        """Keeps the present snapshot of all tables for `keep` (seconds, if a number), or else until
-        `untag`. `snapshot=name` then works wherever a number does."""
-        seconds = keep.total_seconds() if isinstance(keep, timedelta) else keep
-        if seconds is not None and not (type(seconds) in (int, float) and 0 < seconds < math.inf):
+        """Keeps the present snapshot of all tables for `keep`, or else until `untag`.
+        `snapshot=name` then works wherever a number does."""
+        if keep is not None and not (isinstance(keep, timedelta) and keep > timedelta()):
             raise InvalidInput(
-                f"keep must be a positive timedelta or number of seconds, not {keep!r}"
+                f"keep must be a positive timedelta, such as timedelta(days=90), not {keep!r}"
             )
         _tag_path(name)
-        wanted = {"name": name, "keep_seconds": seconds and math.ceil(seconds)}
+        wanted = {"name": name, "keep_seconds": keep and math.ceil(keep.total_seconds())}
         return Record(self._transport.change("POST", "/v1/tags", wanted, timeout))
 
     def tags(self) -> list[Record]:

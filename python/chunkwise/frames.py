@@ -105,22 +105,6 @@ def pages_to_arrow(pages: Iterable[bytes], digits: Mapping[str, Digits] = {}) ->
     return pyarrow.table(arrays)
 
 
-def from_stream(source: Any) -> Any:
-    """An Arrow table for what offers Arrow's C stream, as Polars and DuckDB do. Any other source
-    stays as it is, and so does one that has an exact way of its own."""
-    kind = type(source)
-    homes = {base.__module__.partition(".")[0] for base in kind.__mro__}
-    if not hasattr(kind, "__arrow_c_stream__") or homes & {"chunkwise", "pandas"}:
-        return source
-    pyarrow = _library("pyarrow")
-    if isinstance(source, pyarrow.Table | pyarrow.RecordBatch):
-        return source
-    try:
-        return pyarrow.table(source)
-    except pyarrow.ArrowException as error:
-        raise InvalidInput(f"this {kind.__name__} cannot be read as a table: {error}") from error
-
-
 def _numpy_array(column: PackedColumn) -> Any:
     numpy = _library("numpy")
     if column.type in _NUMPY_TYPES:

@@ -1,6 +1,7 @@
 """The columns for a new table, from a DataFrame, an Arrow table, Parquet files or dicts."""
 
 import itertools
+import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime
 from decimal import Decimal
@@ -10,6 +11,7 @@ from . import arrow
 from .batches import ARROW_TYPES, is_arrow, is_frame, with_frame_index
 from .columns import plain
 from .errors import InvalidInput
+from .foreign_frames import Spool
 from .parquet import ParquetFiles
 from .partitions import is_missing, kinds_of, rival_of
 
@@ -21,6 +23,7 @@ _BY_CLASS = {
     bytes: "bytes",
     datetime: "timestamp",
     date: "str",
+    uuid.UUID: "str",
     Decimal: "decimal",
 }
 _BY_DTYPE_KIND = {"b": "bool", "i": "int", "u": "int", "f": "float", "M": "timestamp"}
@@ -31,6 +34,8 @@ Guess = tuple[str | None, bool]  # The type, and whether a value is missing.
 def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) -> dict[str, str]:
     if isinstance(source, ParquetFiles):
         guesses = _of_parquet(source, chosen)
+    elif isinstance(source, Spool):
+        guesses = {f.name: (_of_arrow(f.type), f.name in source.with_nulls) for f in source.schema}
     elif is_arrow(source):
         source = arrow.with_index(source)
         pairs = zip(source.schema.names, source.columns)
@@ -42,6 +47,7 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
         guesses = {name: _of_values(row.get(name) for row in source) for name in names}
     else:
         raise InvalidInput(f"a {type(source).__name__} does not show its columns; use create_table")
+    is_of_arrow = isinstance(source, ParquetFiles | Spool) or is_arrow(source)
     columns = {}
     for name, (kind, missing) in guesses.items():
         if not isinstance(name, str):
@@ -50,7 +56,7 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
             leave = ", leave it out with ignore=" * isinstance(source, ParquetFiles)
             raise InvalidInput(
                 f"no one type fits column {name!r}; convert it{leave}, or give it in types="
-                + " (str? keeps a nested one as JSON text)" * isinstance(source, ParquetFiles)
+                + " (str? keeps a nested one as JSON text)" * is_of_arrow
             )
         columns[name] = chosen.get(name) or f"{kind}{'?' if missing and name not in key else ''}"
     return columns | dict(chosen)

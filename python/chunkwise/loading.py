@@ -13,10 +13,19 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from .arrow import values_of, with_index
-from .batches import Columns, dicts_in, is_arrow, is_frame, pack_batch, updated_columns
+from .batches import (
+    Columns,
+    dicts_in,
+    is_arrow,
+    is_frame,
+    names_updated_by,
+    pack_batch,
+    updated_columns,
+)
 from .command import run_program
 from .cores import usable_cores
 from .errors import Cancelled, Error, InvalidInput
+from .foreign_frames import Spool
 from .parquet import ParquetFiles
 from .progress import ProgressBar
 from .records import CONTENT_TYPE, count_in
@@ -65,7 +74,8 @@ def load_text_files(
 
 def refuse_text_options(names: Collection[str]) -> None:
     if names:
-        raise InvalidInput(f"{', '.join(sorted(names))} is only for CSV and JSON files")
+        files = "files" if {*names} <= {"ignore", "rename"} else "CSV and JSON files"
+        raise InvalidInput(f"{', '.join(sorted(names))} is only for {files}")
 
 
 @contextlib.contextmanager
@@ -88,13 +98,15 @@ def count_records(source: Any) -> int | None:
 
 
 def sample_keys(source: Any, columns: Columns, key: Sequence[str], records: int) -> Any:
-    """The key columns of records drawn evenly from a DataFrame, an Arrow table or a list."""
+    """The key columns of records drawn evenly from any source that has a length."""
     step = max(1, records // SAMPLE_RECORDS)
     if is_frame(source):
         sample = source.iloc[::step]
         return sample.loc[:, sample.columns.isin(key)]
     if isinstance(source, list | tuple):
         return [{name: row.get(name) for name in key} for row in source[::step]]
+    if isinstance(source, Spool):
+        return [row for part in source.parts() for row in sample_keys(part, columns, key, records)]
     part = with_index(source)
     names = [name for name in key if name in part.schema.names and len(part)]
     taken = [values_of(name, part[name].take(list(range(0, len(part), step)))) for name in names]
@@ -113,16 +125,20 @@ def _take_dicts(dicts: Iterator[Any], most: int) -> list[Any]:
     return rows
 
 
-def parts_of_update(columns: Columns, rows: Any, most: int) -> Iterator[Any]:
-    """At least one: a frame, or lists of up to `most` dicts that all name the same columns."""
-    if is_frame(rows) or is_arrow(rows):
-        yield rows
+def parts_in(source: Any) -> Iterable[Any]:
+    return source.parts() if isinstance(source, Spool) else [source]
+
+
+def parts_of_update(rows: Any, most: int) -> Iterator[Any]:
+    """At least one: frames, or lists of up to `most` dicts that all name the same columns."""
+    if is_frame(rows) or is_arrow(rows) or isinstance(rows, Spool):
+        yield from parts_in(rows)
         return
     dicts = iter(dicts_in(rows))
     yield (part := _take_dicts(dicts, most))
     first, done = part[:1], len(part)
     while part := _take_dicts(dicts, most):
-        updated_columns(columns, first + part, done - 1)
+        names_updated_by(first + part, done - 1)
         yield part
         done += len(part)
 

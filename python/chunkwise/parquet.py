@@ -18,7 +18,6 @@ from .calendars import in_todays_calendar
 from .cores import usable_cores
 from .errors import InvalidInput
 from .file_list import Listed
-from .nested import as_json_text
 from .partitions import Partition, partitions_of, repeated
 
 BATCH_RECORDS = 250_000
@@ -230,11 +229,6 @@ class ParquetFiles:
 
         def read_run(run: Run) -> Iterator[Any]:
             for part in self._parts(run, names, columns):
-                for place, field in enumerate(part.schema):
-                    if field.type.num_fields and types.get(field.name, "").startswith("str"):
-                        part = part.set_column(
-                            place, field.name, as_json_text(field.name, part[place])
-                        )
                 for name, value in partitions[run.file].items():
                     if name in types and (columns is None or name in columns):
                         values = repeated(name, types[name], value, len(part))

@@ -6,12 +6,14 @@ import itertools
 import json
 import math
 import operator
+import sys
 import time
 import urllib.parse
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 from . import frames
+from .c_stream import Streams
 from .columns import convert
 from .errors import Error, InvalidInput
 from .job import JOB_TIMEOUT, Function, Job, Snapshot
@@ -45,7 +47,7 @@ class Readable(TableParameter):
         self.key: tuple[str, ...] = tuple(described["key"])
         self._transport = transport
         self._path = table_path(self.name)
-        self._streamed_types: dict[str, Any] = {}
+        self._streams = Streams()
 
     def __len__(self) -> int:
         return self.count()
@@ -94,17 +96,15 @@ class Readable(TableParameter):
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
         """`to_arrow`, for Polars, DuckDB and the like."""
-        table = self.to_arrow()
-        # A reader may ask once for the types and again for the records, which it would misread.
-        before, self._streamed_types = self._streamed_types, {f.name: f.type for f in table.schema}
-        if changed := [
-            n for n, kind in self._streamed_types.items() if before.get(n, kind) != kind
-        ]:
-            raise InvalidInput(
-                f"the decimals in '{changed[0]}' have other places than when {self.name} was last "
-                "read as Arrow; try again, or pass its to_arrow()"
-            )
-        return table.__arrow_c_stream__(requested_schema)
+        caller = sys._getframe().f_back
+        return self._streams.open(self.name, self._read_for_stream, caller, requested_schema)
+
+    def _read_for_stream(self, snapshot: int | None, only_first: bool) -> tuple[Any, int]:
+        request = self._read_request("scan", {"limit": 1}, snapshot)
+        first, headers = self._transport.call(request, DEFAULT_TIMEOUT, PAGE_SHARE)
+        snapshot = int(headers["chunkwise-snapshot"])
+        records = frames.pages_to_arrow([first]) if only_first else self.to_arrow(snapshot=snapshot)
+        return records, snapshot
 
     def _pages(
         self,

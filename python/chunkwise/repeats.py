@@ -43,7 +43,7 @@ def check_repeats(repeats: object) -> None:
 class RepeatCheck:
     def __init__(self, key: Sequence[str], repeats: str | None) -> None:
         check_repeats(repeats)
-        self._key, self._refuses = key, repeats == "refuse"
+        self._key, self._refuses = key, repeats != "last"
         # Importing it waits for any other thread that has only begun to.
         self._numpy: Any = sys.modules.get("numpy") and importlib.import_module("numpy")
         self._buckets = _Buckets()

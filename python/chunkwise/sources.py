@@ -1,5 +1,6 @@
 """Whether the source of a load is text files, Parquet files or records."""
 
+import contextlib
 import itertools
 import os
 from collections.abc import Iterator, Sequence
@@ -7,8 +8,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from .file_list import list_files
-from .frames import from_stream
+from .foreign_frames import from_stream
 from .parquet import ParquetFiles
+from .used_up import taking
 
 
 @dataclass
@@ -16,12 +18,18 @@ class TextFiles:
     paths: list[str]  # As they were named. The program lists their files.
 
 
-def resolve(source: Any, reading: dict[str, Any]) -> Any:
-    """`TextFiles` or `ParquetFiles` for one or more paths, and any other source as it was. The
-    options that Parquet has are taken out of `reading`, and so are those that are None."""
+@contextlib.contextmanager
+def resolved(source: Any, reading: dict[str, Any]) -> Iterator[Any]:
+    """`TextFiles` or `ParquetFiles` for one or more paths, and any other source as
+    `from_stream` gives it. The options that Parquet has are taken out of `reading`, and so are
+    those that are None."""
     for name in [name for name, value in reading.items() if value is None]:
         del reading[name]
-    source = from_stream(source)
+    with taking(source):
+        yield _resolve(from_stream(source), reading)
+
+
+def _resolve(source: Any, reading: dict[str, Any]) -> Any:
     if isinstance(source, str | os.PathLike):
         source = [source]
     elif isinstance(source, Iterator):

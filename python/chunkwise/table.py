@@ -8,14 +8,14 @@ import math
 import numbers
 import sys
 import time
-from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from typing import Any
 
 from . import loading
-from .batches import is_arrow, is_frame, pack_batch, pack_keys, updated_columns
+from .batches import dicts_in, is_arrow, is_frame, pack_batch, pack_keys, updated_columns
 from .errors import Denied, InvalidInput, Unavailable, in_doubt
-from .frames import from_stream
+from .foreign_frames import Spool, whole
 from .job import JOB_TIMEOUT, Snapshot
 from .parquet import ParquetFiles, Run
 from .parquet_pages import pages_of, sample_of
@@ -23,8 +23,9 @@ from .reading import PAGE_SHARE, Readable, whole_number
 from .records import CONTENT_TYPE, Record, count_in, unpack_lazily
 from .repeats import RepeatCheck, check_repeats
 from .shared_loads import Share, load_number, runs_of_share
-from .sources import TextFiles, resolve
+from .sources import TextFiles, resolved
 from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeout
+from .used_up import taking
 from .writers import Ack, Writers
 
 PURGE_RECHECK = 0.25  # Seconds.
@@ -45,7 +46,11 @@ class Table(Readable):
 
     def write(self, rows: Any, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
         """Puts dicts, a DataFrame or an Arrow table, as one atomic batch."""
-        return self.write_page(pack_batch(self.columns, from_stream(rows)), timeout=timeout)
+        with taking(rows):
+            rows = whole(rows)
+            rows = rows if is_frame(rows) or is_arrow(rows) else list(dicts_in(rows))
+            page = self._packed(lambda: pack_batch(self.columns, rows), timeout)
+            return self.write_page(page, timeout=timeout)
 
     def write_page(self, page: bytes, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
         """`write` for records that are already in the HTTP API's packed format."""
@@ -54,7 +59,10 @@ class Table(Readable):
     def update(self, rows: Any, *, timeout: float = DEFAULT_TIMEOUT, **reading: Any) -> Ack:
         """Sets the columns that `rows` name in the records that have their keys, all or nothing.
         Keys that have no record are passed over. It takes what `load` does."""
-        rows = resolve(rows, reading)
+        with resolved(rows, reading) as source:
+            return self._update(source, timeout, reading)
+
+    def _update(self, rows: Any, timeout: float, reading: dict[str, Any]) -> Ack:
         if isinstance(rows, TextFiles):
             return loading.load_text_files(
                 self._transport, self.name, rows.paths, reading, "update"
@@ -64,10 +72,12 @@ class Table(Readable):
             table_id = self._current_id(timeout)
             parts = rows.read(self.columns, self.key)
         else:
-            parts = loading.parts_of_update(self.columns, rows, BATCH_RECORDS)
+            parts = loading.parts_of_update(rows, BATCH_RECORDS)
             first, *second = itertools.islice(parts, 2)
             if not second and len(first) <= BATCH_RECORDS:
-                page = pack_batch(updated_columns(self.columns, first), first)
+                page = self._packed(
+                    lambda: pack_batch(updated_columns(self.columns, first), first), timeout
+                )
                 if len(page) <= BATCH_BYTES:
                     return self._commit("update", page, timeout)
             table_id, parts = self._current_id(timeout), itertools.chain([first], second, parts)
@@ -87,6 +97,10 @@ class Table(Readable):
             members = {"prefix": self._json_key(prefix, whole=False)}
             reply = self._change("delete-prefix", members, timeout)
             return Ack(reply["snapshot"], reply["records"])
+        with taking(keys):
+            return self._delete(whole(keys), timeout)
+
+    def _delete(self, keys: Any, timeout: float) -> Ack:
         if not (is_frame(keys) or is_arrow(keys)):
             if not isinstance(keys, Iterable) or isinstance(keys, str | bytes | Mapping):
                 raise InvalidInput("delete takes a list of keys; for one key, pass [key]")
@@ -121,7 +135,10 @@ class Table(Readable):
         """Adds any amount of data, all or nothing: files or folders (CSV, JSON Lines, Parquet), or
         anything that `write` takes. `reading` has options of `chunkwise load`, for text. Parquet
         takes `ignore` and `rename`, and all take `repeats`."""
-        source = resolve(source, reading)
+        with resolved(source, reading) as records:
+            return self._load(records, timeout, reading)
+
+    def _load(self, source: Any, timeout: float, reading: dict[str, Any]) -> Ack:
         if isinstance(source, TextFiles):
             return loading.load_text_files(self._transport, self.name, source.paths, reading)
         keys = RepeatCheck(self.key, reading.pop("repeats", None))
@@ -151,9 +168,21 @@ class Table(Readable):
     ) -> Ack | None:
         """`load` for Parquet files, by several machines. Each names all the files, and sends its
         `share` of them, counted from 0. Without `wait` it returns None if others are yet to end."""
-        files = resolve(source, reading)
-        if reading or not isinstance(files, ParquetFiles):
-            raise InvalidInput("load_share takes Parquet files, with ignore= and rename=")
+        with resolved(source, reading) as files:
+            if reading or not isinstance(files, ParquetFiles):
+                raise InvalidInput("load_share takes Parquet files, with ignore= and rename=")
+            return self._load_share(files, name, share, of, wait, repeats, timeout)
+
+    def _load_share(
+        self,
+        files: ParquetFiles,
+        name: str,
+        share: int,
+        of: int,
+        wait: bool,
+        repeats: str | None,
+        timeout: float,
+    ) -> Ack | None:
         runs, table_id = runs_of_share(files.runs, share, of), self._current_id(timeout)
         check_repeats(repeats)
         number = load_number(name, of, table_id, repeats, files.fingerprint(self.columns))
@@ -163,18 +192,15 @@ class Table(Readable):
 
             def checked() -> Iterator[bytes]:
                 if share == 0 and repeats != "last":
-                    self._check_keys_of_shares(files, repeats)
+                    self._check_keys_of_shares(files)
                 yield from pages
 
             own.send(checked(), sum(run.records for run in runs))
         snapshot = own.finish(wait)
         return None if snapshot is None else Ack(snapshot, files.records)
 
-    def _check_keys_of_shares(self, files: ParquetFiles, repeats: str | None) -> None:
-        """Shares cannot make their table, so an empty one counts as new."""
-        with contextlib.suppress(Denied):  # Whoever may not read it cannot tell.
-            repeats = repeats or ("last" if self.head(1) else None)
-        keys = RepeatCheck(self.key, repeats or "refuse")
+    def _check_keys_of_shares(self, files: ParquetFiles) -> None:
+        keys = RepeatCheck(self.key, "refuse")
         with contextlib.closing(self._pages_with_keys(files)) as pages:
             for page in pages:
                 keys.add(page)
@@ -184,7 +210,7 @@ class Table(Readable):
         if isinstance(source, ParquetFiles):
             yield from pages_of(source, self.columns, source.runs, self.key)
         else:
-            yield from loading.paginate(self.columns, [source])
+            yield from loading.paginate(self.columns, loading.parts_in(source))
 
     def _spread_and_paginate(
         self, source: Any, runs: Sequence[Run] | None = None
@@ -195,9 +221,11 @@ class Table(Readable):
             pages = pages_of(source, self.columns, source.runs if runs is None else runs)
             sample = functools.partial(sample_of, source, self.columns, self.key)
         else:
-            pages = (page for page in loading.paginate(self.columns, [source]))
+            pages = (page for page in loading.paginate(self.columns, loading.parts_in(source)))
             sample = functools.partial(loading.sample_keys, source, self.columns, self.key, total)
-        can_sample = isinstance(source, list | ParquetFiles) or is_frame(source) or is_arrow(source)
+        can_sample = (
+            isinstance(source, list | ParquetFiles | Spool) or is_frame(source) or is_arrow(source)
+        )
         with contextlib.closing(pages):
             first = next(pages)
             size = count_in(first) and len(first) * total // count_in(first)
@@ -213,7 +241,8 @@ class Table(Readable):
     def load_pages(self, pages: Iterable[bytes], *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
         """`load` for records that are already in the HTTP API's packed format."""
         table_id = self._current_id(timeout)
-        return loading.load_pages(self._transport, self._path, table_id, pages, timeout)
+        with taking(pages):
+            return loading.load_pages(self._transport, self._path, table_id, pages, timeout)
 
     def presplit(self, sample: Any, total_bytes: int) -> int:
         """Spreads an empty table over the cluster for a load of about `total_bytes`, whose keys
@@ -250,22 +279,36 @@ class Table(Readable):
     def set_retention(
         self,
         column: str,
-        keep: timedelta | float,
+        keep: timedelta,
         *,
         unit: str | None = None,
         oldest_year: int | None = None,
     ) -> None:
-        """Records go once `column` is older than `keep` (seconds, if a number). For an int column,
-        `unit` is "s", "ms", "us" or "ns" since 1970. `oldest_year` is needed if the times go back
-        before 1980, or an int's over nine years."""
-        seconds = keep.total_seconds() if isinstance(keep, timedelta) else keep
-        members = {"column": column, "keep_seconds": math.ceil(seconds), "unit": unit}
+        """Records go once `column` is older than `keep`. For an int column, `unit` is what that
+        counts since 1970: "s", "ms", "us" or "ns". `oldest_year` is needed if the times go
+        back before 1980, or an int's over nine years."""
+        if not isinstance(keep, timedelta):
+            raise InvalidInput(
+                f"keep must be a timedelta, such as timedelta(days=90), not {keep!r}; "
+                "no rule was set"
+            )
+        members = {"column": column, "keep_seconds": math.ceil(keep.total_seconds()), "unit": unit}
         members["oldest_year"] = oldest_year
         members["client_time"] = math.ceil(time.time())
         self._transport.change("POST", f"{self._path}/retention", members, id=self.id)
 
     def clear_retention(self) -> None:
         self._transport.change("DELETE", f"{self._path}/retention", id=self.id)
+
+    def _packed(self, pack: Callable[[], bytes], timeout: float) -> bytes:
+        """Another client may have added a column that the records name."""
+        try:
+            return pack()
+        except InvalidInput as error:
+            if not str(error).startswith("unknown column"):
+                raise
+        self._current_id(timeout)
+        return pack()
 
     def _commit(self, verb: str, body: bytes, timeout: float) -> Ack:
         headers = {"Content-Type": CONTENT_TYPE}

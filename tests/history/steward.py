@@ -69,7 +69,7 @@ class Steward:
         now = datetime.now(UTC)
         old = now - timedelta(days=2)
         table.write([{"key": 2, "value": 0, "at": now}, {"key": 3, "value": 0, "at": old}])
-        table.set_retention("at", 86_400)
+        table.set_retention("at", timedelta(days=1))
         deadline = time.monotonic() + EXPIRY_WAIT
         while (keys := keys_of(table)) == [1, 2, 3] and time.monotonic() < deadline:
             time.sleep(0.1)

@@ -83,7 +83,8 @@ class Library:
         return {"snapshot": ack.snapshot}
 
     def load(self, request):
-        ack = self._table.load(iter(_as_dicts(request["rows"])), timeout=request["timeout"])
+        rows = iter(_as_dicts(request["rows"]))
+        ack = self._table.load(rows, timeout=request["timeout"], repeats="last")
         return {"snapshot": ack.snapshot}
 
     def delete(self, request):

@@ -8,6 +8,7 @@ import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from datetime import timedelta
 
 import pytest
 from faulty_link import FaultyLink
@@ -166,7 +167,11 @@ def with_times(scene):
 def set_retention(scene):
     table = with_times(scene)
     yield b"/retention", scene.either(
-        lambda: table.set_retention("at", 60), "retention", scene.new, "--column=at", "--keep=60s"
+        lambda: table.set_retention("at", timedelta(seconds=60)),
+        "retention",
+        scene.new,
+        "--column=at",
+        "--keep=60s",
     )
     assert scene.state()[0][1][2]["keep_seconds"] == 60
     table.clear_retention()
@@ -177,7 +182,7 @@ def clear_no_retention(scene):
     table = with_times(scene)
     call = scene.either(table.clear_retention, "retention", scene.new, "--keep=forever")
     yield b"/retention", call
-    table.set_retention("at", FOREVER)
+    table.set_retention("at", timedelta(seconds=FOREVER))
     yield
 
 

@@ -152,7 +152,9 @@ def test_what_is_added_to_an_export_is_checked(table, tmp_path):
     file.write_text(file.read_text() * 2 + "Total,10\n")
     with pytest.raises(chunkwise.InvalidInput, match="line 5: this looks like a row of totals"):
         copy.load(file)
-    assert copy.load(file, totals=5).records == 2 and list(copy.scan()) == list(made.scan())
+    assert copy.load(file, totals=5, repeats="last").records == 2 and list(copy.scan()) == list(
+        made.scan()
+    )
 
 
 @pytest.mark.parametrize("text", ["", "31.01.2026", "s"])

@@ -42,7 +42,7 @@ def listed(shared_cluster, db, tmp_path, monkeypatch):
         name, options = next(_names), ["--line-column=line", "--ignore=y"]
         done = shared_cluster.command("load", name, *sources, *options, check=False)
         try:
-            files = chunkwise.sources.resolve(sources, {})
+            files = chunkwise.sources._resolve(sources, {})
         except chunkwise.InvalidInput as error:
             assert "InvalidInput" in done.stderr, (sources, error)
             return done.stderr

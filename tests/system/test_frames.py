@@ -39,8 +39,6 @@ def test_arrows_stream_goes_both_ways(db):
     assert pyarrow.table(table).to_pylist() == records
     records = [{"id": 1, "at": NOON, "usd": Decimal("1.25")}]
     table.write(Offer())
-    with pytest.raises(chunkwise.InvalidInput, match="'usd' have other places"):
-        pyarrow.table(table)
     assert pyarrow.table(table).to_pylist() == records
     for outside in table, db:
         with pytest.raises(chunkwise.Refused, match="as a parameter of its own"):

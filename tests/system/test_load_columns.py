@@ -121,7 +121,7 @@ def test_a_later_files_dates_are_stored_like_the_first(load, db, later, complain
     assert load(JANUARY, "--key id") == [(1, "2026-01-30")]
     made = db.table(load.table)
     assert complaint in load(later, table=made)
-    assert load(later, option, table=made)[-1][-1] == last
+    assert load(later, f"{option} --repeats last", table=made)[-1][-1] == last
 
 
 def test_dates_kept_as_written_are_not_joined_by_rewritten_ones(load, db):

@@ -70,5 +70,5 @@ def test_a_generator_may_reuse_its_dict(table):
 )
 def test_repeated_keys_are_counted_for_a_table_that_exists(table, capsys, kind, keys):
     made = table({"k": kind}, "k")
-    made.load({"k": key} for key in keys)
+    made.load(({"k": key} for key in keys), repeats="last")
     assert "1 of 4 records have the key (k)" in capsys.readouterr().err and made.run(count) == 3

@@ -6,6 +6,7 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -328,7 +329,7 @@ def test_an_old_handle_follows_its_name_only_where_that_is_safe(db, table):
     db.drop_table(old.name)
     db.create_table(old.name, columns, ["x", "y"])
     with pytest.raises(chunkwise.InvalidInput, match="made anew"):
-        old.set_retention("at", 1)
+        old.set_retention("at", timedelta(seconds=1))
     old.write([{"x": 1, "y": 2}])
     assert old.get((1, 2)).x == 1
     db.drop_table(old.name)

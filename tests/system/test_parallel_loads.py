@@ -61,7 +61,7 @@ def test_the_later_record_wins_and_a_bad_one_is_named(write, target, tmp_path, c
     write("a", [n % 7 for n in range(203)], range(203))
     write("b", [], [])
     write("c", [0], [-1])
-    assert target.load(tmp_path).records == 204
+    assert target.load(tmp_path, repeats="last").records == 204
     assert values(target) == [-1, *range(197, 203)]
     assert "197 of 204 records have the key" in capsys.readouterr().err
     write("d", range(50), [*range(41), None, *range(8)])

@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import pytest
 from detached import finished, follower, report, send, stop, with_table
@@ -341,7 +342,7 @@ def test_a_later_purge_does_not_hide_one_that_was_missed(start_cluster, tmp_path
     count = return_during_a_later_purge(cluster, people)
     wait_until(lambda: "that it had missed, and waits for a load" in str(count()))
     db = cluster.connect()
-    db.tag("timer", keep=5)  # Time for it to ask the others.
+    db.tag("timer", keep=timedelta(seconds=5))  # Time for it to ask the others.
     wait_until(lambda: not db.tags())
     assert "that it had missed" in str(count())
     wait_until(lambda: "a load" in str(ask(cluster, "GET", "people/purge")["waiting"]))

@@ -1,4 +1,4 @@
-"""A load that makes its table drops no record for sharing a key, unless it is told to."""
+"""A load drops no record for sharing a key, unless it is told to."""
 
 import itertools
 import sys
@@ -54,17 +54,20 @@ def test_repeats_are_found_to_the_end_of_a_large_load(load):
     assert "4 of 3000004 records have the key (id)" in refusal
 
 
-def test_a_table_that_exists_keeps_the_last_unless_told(load, table):
+def test_a_table_that_exists_loses_no_record_of_a_load_either(load, table):
     made = table({"who": "str", "n": "int"}, "who")
-    assert load(TEXT, "--dry-run", made) == [] and f"note: {COUNTED}" in load.said
-    assert "line 4: " in load(TEXT, "--repeats refuse", made)
-    for rows in ROWS, iter(ROWS):
+    for options in "", "--dry-run", "--repeats refuse":
+        assert "line 4: " in load(TEXT, options, made)
+    for rows, given in (ROWS, None), (iter(ROWS), None), (ROWS, "refuse"):
         with pytest.raises(chunkwise.InvalidInput, match="1 of 3 records"):
-            made.load(rows, repeats="refuse")
+            made.load(rows, repeats=given)
     with pytest.raises(chunkwise.InvalidInput, match='"last" or "refuse"'):
         made.load(ROWS, repeats="first")
     assert values(made) == []
-    assert load(TEXT, "", made) == LAST and f"note: {COUNTED}" in load.said
+    assert load(TEXT, "--repeats last", made) == LAST and f"note: {COUNTED}" in load.said
+    assert "line 4: " in load(TEXT, "", made)
+    made.load(ROWS[:2])  # It may replace what the table has.
+    assert values(made) == [("Ann", 1), ("Bob", 2)]
 
 
 @pytest.mark.parametrize("form", ["dicts", "frame", "csv", "arrow", "parquet", "folders"])
@@ -111,7 +114,7 @@ def test_hashes_that_wait_in_a_file_are_compared_too(db, monkeypatch):
 
 
 @pytest.mark.parametrize("order", [[0, 1], [1, 0]])
-def test_shares_do_not_fill_an_empty_table_with_fewer_records(table, tmp_path, capsys, order):
+def test_shares_drop_no_record(table, tmp_path, order):
     pytest.importorskip("pyarrow")
     pandas.DataFrame(ROWS[:2]).to_parquet(tmp_path / "a.parquet")
     pandas.DataFrame(ROWS[2:]).to_parquet(tmp_path / "b.parquet")
@@ -128,8 +131,8 @@ def test_shares_do_not_fill_an_empty_table_with_fewer_records(table, tmp_path, c
         send("first", 1)
     assert values(made) == []
     assert [send("second", share, repeats="last") for share in order][-1] and values(made) == LAST
-    assert [send("third", share) for share in order][-1]
-    assert f"note: {COUNTED}" in capsys.readouterr().err
+    with pytest.raises(chunkwise.InvalidInput, match="records 1 and 3 both"):
+        send("third", 0)
 
 
 def test_an_option_that_is_none_is_not_given(db, tmp_path):

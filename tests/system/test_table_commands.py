@@ -114,7 +114,7 @@ def test_a_rule_pauses_while_it_would_delete_what_is_not_a_time(start_cluster, v
     db = cluster.connect()
     odd, witness = (db.create_table(n, {"id": "int", "at": "int"}, "id") for n in ("odd", "w"))
     for made in odd, witness:
-        made.set_retention("at", 60, unit="s")
+        made.set_retention("at", timedelta(seconds=60), unit="s")
     recent = [{"id": i, "at": SECOND + 86_400} for i in range(2, 20_000)]
     odd.write([{"id": 1, "at": SECOND - 3600}, *recent, {"id": 20_000, "at": value}])
     for _ in range(2):
@@ -154,3 +154,17 @@ def test_a_rule_that_could_only_pause_is_refused(table):
     with pytest.raises(chunkwise.InvalidInput, match="oldest-year"):
         made.set_retention("at", timedelta(days=3650), unit="s")
     made.set_retention("at", timedelta(days=3650), unit="s", oldest_year=2005)
+
+
+@pytest.mark.parametrize("keep", [90, 90.0, "90", True, None])
+def test_a_period_without_a_unit_sets_no_rule(table, keep):
+    made = table({"at": "int"}, "at")
+    with pytest.raises(chunkwise.InvalidInput, match=r"timedelta\(days=90\)"):
+        made.set_retention("at", keep, unit="s")
+
+
+@pytest.mark.parametrize("verb", ["write", "update"])
+def test_a_column_that_another_client_added_can_be_written(db, numbers, verb):
+    db.table(numbers.name).add_column("fraud", "bool")
+    getattr(numbers, verb)({**record, "fraud": True} for record in numbers.scan())
+    assert [record.fraud for record in numbers.scan()] == [True, True]

@@ -2,6 +2,7 @@
 
 import json
 from contextlib import closing
+from datetime import timedelta
 
 from detached import ENDLESS, send
 from local_cluster import wait_until
@@ -11,7 +12,7 @@ import chunkwise
 
 
 def let_time_pass(db, table, seconds):
-    db.tag("timer", keep=seconds)
+    db.tag("timer", keep=timedelta(seconds=seconds))
     wait_until(lambda: table.delete([-1]) and "timer" not in [tag.name for tag in db.tags()])
 
 

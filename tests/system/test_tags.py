@@ -78,7 +78,7 @@ def test_a_tag_outlasts_rewrites_restarts_and_repair_and_keeps_only_its_versions
 
 
 def test_a_tag_goes_when_its_time_is_up(db):
-    db.tag("brief", keep=1)
+    db.tag("brief", keep=timedelta(seconds=1))
     db.tag("lasting")
     wait_until(lambda: "brief" not in [tag.name for tag in db.tags()])
     assert [tag.expires for tag in db.tags() if tag.name == "lasting"] == [None]
@@ -87,8 +87,10 @@ def test_a_tag_goes_when_its_time_is_up(db):
 
 @pytest.mark.parametrize(
     "name, keep",
-    [("", 1), ("2026", 1), ("a b", 1), ("-a", 1), ("a" * 200, 1), (7, 1)]
-    + [("a", keep) for keep in (0, -1, "1d", float("nan"), 1e30, timedelta(days=10**6))],
+    [(name, timedelta(seconds=1)) for name in ("", "2026", "a b", "-a", "a" * 200, 7)]
+    + [
+        ("a", keep) for keep in (90, "1d", timedelta(), timedelta(days=-1), timedelta(days=10**6))
+    ],
 )
 def test_a_bad_tag_is_refused(db, name, keep):
     with pytest.raises(chunkwise.InvalidInput):
@@ -152,7 +154,7 @@ def test_a_job_at_a_tags_number_keeps_its_snapshot(start_cluster, kind):
     if kind == "old":
         pass_retention(db, clock)
     db.untag("mine")
-    db.tag("timer", keep=6)
+    db.tag("timer", keep=timedelta(seconds=6))
     wait_until(lambda: clock.delete([-1]) and not db.tags())
     assert other.get(0, snapshot=tag.snapshot).text == "version 1 of 0"
     assert db.jobs()[0]["state"] == "running"

@@ -4,6 +4,7 @@ import json
 import threading
 import time
 import weakref
+from datetime import timedelta
 
 import pytest
 from local_cluster import wait_until
@@ -156,7 +157,7 @@ def test_an_update_does_not_bring_back_an_expired_record(table):
     events = table(
         {"id": "int", "at": "int"}, "id", [{"id": 1, "at": now - 9000}, {"id": 2, "at": now}]
     )
-    events.set_retention("at", 3600, unit="s")
+    events.set_retention("at", timedelta(hours=1), unit="s")
     wait_until(lambda: events.get(1) is None)
     events.update([{"id": 1, "at": now + 1}, {"id": 2, "at": now + 1}])
     assert contents(events) == [{"id": 2, "at": now + 1}]

@@ -460,14 +460,13 @@ class Loader {
     repeats_.add(hashes);
   }
 
-  // A key that is chosen with the load may be the wrong one. That of a table has been declared.
   void check_keys() {
     const Repeats repeats = repeats_.find();
     if (repeats.count == 0) return;
     bar_.clear();
     const std::string found = fmt::format("{} of {} records have the key ({}) of an earlier one",
                                           repeats.count, sent_, fmt::join(key_, ", "));
-    if (options_.repeats == "last" || (options_.repeats.empty() && exists_)) {
+    if (options_.repeats == "last" || (options_.repeats.empty() && options_.is_update)) {
       return note(found + ", and replace it");
     }
     const std::string_view other_key =

@@ -21,7 +21,7 @@ struct LoadOptions {
   bool is_listed = false;  // The one file has the paths, which are too many for a command line.
   bool dry_run = false;
   bool is_update = false;  // It sets only the files' columns, of records that exist.
-  // Of records with one key: "last" or "refuse". If it is empty, only a new table refuses.
+  // Of records with one key: "last" or "refuse". If it is empty, a load refuses.
   std::string repeats;
 
   // Each of these is worked out from the file, or asked for, if it is empty.
