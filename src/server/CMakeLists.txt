@@ -12,6 +12,7 @@ target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker absl:
                       PRIVATE simdjson::simdjson prometheus-cpp-core ${CJOSE_LIBRARY} ${CURL_LIBRARY}
                               ${RDKAFKA_LIBRARY})
 chunkwise_precompile(cw_server)
+chunkwise_test(server cw_server)
 
 # The web page's files are compiled into the program.
 file(GLOB web_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/web web/*)

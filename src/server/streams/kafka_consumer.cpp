@@ -26,6 +26,7 @@ constexpr uint64_t kLeastPartitionFetchBytes = 64;
 // Holes are sought in so many partitions at once. Each has a queue, and they share the room.
 constexpr size_t kHoleSearches = 16;
 constexpr int kStallMilliseconds = 100;
+constexpr size_t kErrorBytes = 512;
 
 // Others could load code into a node, run a command, or undo what exactly-once rests on.
 constexpr std::string_view kAllowedProperties[] = {"client.id",
@@ -89,6 +90,38 @@ std::map<std::string, std::string> properties_for(const KafkaSource& source, Fet
   return all;
 }
 
+using Settings = KafkaConsumer::Owned<rd_kafka_conf_t>;
+
+Settings settings_with(const std::map<std::string, std::string>& properties) {
+  std::array<char, kErrorBytes> error{};
+  Settings settings(rd_kafka_conf_new(), rd_kafka_conf_destroy);
+  for (const auto& [name, value] : properties) {
+    if (rd_kafka_conf_set(settings.get(), name.c_str(), value.c_str(), error.data(),
+                          error.size()) != RD_KAFKA_CONF_OK) {
+      throw Error(ErrorCode::kInvalidInput, "{}", error.data());
+    }
+  }
+  rd_kafka_conf_set_log_cb(settings.get(), nullptr);
+  return settings;
+}
+
+// A client that starts owns the settings.
+KafkaConsumer::Owned<rd_kafka_t> start_client(rd_kafka_conf_t* settings) {
+  std::array<char, kErrorBytes> error{};
+  rd_kafka_t* const client = rd_kafka_new(RD_KAFKA_CONSUMER, settings, error.data(), error.size());
+  if (client == nullptr) throw Error(ErrorCode::kInvalidInput, "{}", error.data());
+  return {client, rd_kafka_destroy};
+}
+
+// A client that fails to start frees the interceptors of its settings, which can then only be
+// leaked. So one without interceptors, and with no broker to call, meets the failure first.
+void require_that_client_starts(std::map<std::string, std::string> properties) {
+  properties.erase("bootstrap.servers");
+  Settings settings = settings_with(properties);
+  const auto trial = start_client(settings.get());
+  std::ignore = settings.release();
+}
+
 // A broker refuses the faulty nonce in the same words as a wrong password.
 std::string login_advice_for(const KafkaSource& source) {
   const bool uses_scram = std::ranges::any_of(source.properties, [](const auto& each) {
@@ -117,21 +150,13 @@ RecordFingerprint fingerprint_of(const rd_kafka_message_t& record) {
 KafkaConsumer::KafkaConsumer(const KafkaSource& source, FetchRoom room, Duration fetch_wait,
                              Sees sees)
     : name_(source.topic), login_advice_(login_advice_for(source)), traffic_(room.partitions) {
-  std::array<char, 512> error{};
-  Owned<rd_kafka_conf_t> settings(rd_kafka_conf_new(), rd_kafka_conf_destroy);
-  for (const auto& [name, value] : properties_for(source, room, fetch_wait, sees)) {
-    if (rd_kafka_conf_set(settings.get(), name.c_str(), value.c_str(), error.data(),
-                          error.size()) != RD_KAFKA_CONF_OK) {
-      throw Error(ErrorCode::kInvalidInput, "{}", error.data());
-    }
-  }
+  const auto properties = properties_for(source, room, fetch_wait, sees);
+  require_that_client_starts(properties);
+  Settings settings = settings_with(properties);
   rd_kafka_conf_set_opaque(settings.get(), this);
   rd_kafka_conf_set_error_cb(settings.get(), note_error);
-  rd_kafka_conf_set_log_cb(settings.get(), nullptr);
   watch_traffic(settings.get());
-  client_.reset(rd_kafka_new(RD_KAFKA_CONSUMER, settings.get(), error.data(), error.size()));
-  if (!client_) throw Error(ErrorCode::kInvalidInput, "{}", error.data());
-  std::ignore = settings.release();
+  client_ = start_client(settings.release());
   topic_.reset(rd_kafka_topic_new(client_.get(), name_.c_str(), nullptr));
   if (!topic_) require(rd_kafka_last_error());
   queue_.reset(rd_kafka_queue_new(client_.get()));
