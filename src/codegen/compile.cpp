@@ -6,8 +6,10 @@
 #include "base/brief_programs.h"
 #include "base/codec.h"
 #include "base/optimisation.h"
+#include "base/probe.h"
 #include "codegen/backend.h"
 #include "codegen/emit/kernels.h"
+#include "codegen/emit/poison.h"
 #include "codegen/emit/unsupported.h"
 #include "program/packages.h"
 
@@ -48,7 +50,9 @@ std::string with_module(std::string_view bytes, const std::string& cpu_level, Us
   // LLVM may crash on invalid IR, and this runs inside a node.
   std::string complaint;
   llvm::raw_string_ostream complaints(complaint);
-  if (llvm::verifyModule(*module, &complaints)) {
+  if (codegen::holds_poison(*module)) complaint = "a constant is poison. ";
+  if (llvm::verifyModule(*module, &complaints) || !complaint.empty()) {
+    CW_PROBE("slip.compiler");
     throw codegen::Unsupported("the compiler made a mistake: " + complaint.substr(0, 300));
   }
   backend.optimise(*module, hurries);

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <string_view>
 
+#include "codegen/emit/poison.h"
 #include "machine/abi.h"
 
 // Objects have a base class, but one compiler lays them out for both sides.
@@ -20,7 +21,7 @@ struct DeadEnd {};
 
 enum class Odds : uint8_t { kEven, kLikely, kUnlikely };
 
-class Code : public llvm::IRBuilder<> {
+class Code : public llvm::IRBuilder<PoisonlessFolder> {
  public:
   // Begins a Kernel.
   Code(llvm::Module& module, const char* name);
