@@ -60,7 +60,9 @@ foreach(prefix IN LISTS CHUNKWISE_PYTHONS)
   list(TRANSFORM sources PREPEND tests/differential/)
   add_executable(differential_runner${version} EXCLUDE_FROM_ALL ${sources})
   target_link_libraries(differential_runner${version} PRIVATE ${library})
+  get_target_property(options differential_runner LINK_OPTIONS)
   set_target_properties(differential_runner${version} PROPERTIES BUILD_RPATH ${prefix}/lib
+                        LINK_OPTIONS "${options}"
                         EXPORT_COMPILE_COMMANDS OFF)
   add_dependencies(differential_runners differential_runner${version})
 endforeach()

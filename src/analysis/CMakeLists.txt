@@ -1,1 +1,1 @@
-chunkwise_library(analysis cw_runtime absl::node_hash_map)
+chunkwise_library(analysis cw_runtime)

@@ -1,4 +1,4 @@
-chunkwise_library(base fmt::fmt simdjson::simdjson spdlog::spdlog xxhash zstd)
+chunkwise_library(base absl::hash Boost::headers fmt::fmt simdjson::simdjson spdlog::spdlog xxhash zstd)
 
 # The module that this release's client sends with each job, joined as `support_text` joins it.
 set(support "")

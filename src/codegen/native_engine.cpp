@@ -339,6 +339,7 @@ class NativeEngine : public Engine {
     session_.frame.end = end;
     const int64_t reached = kernel(&session_.frame, begin);
     note_progress();
+    session_.machine.require_sound();
     if (session_.fold_failure) std::rethrow_exception(session_.fold_failure);
     return reached;
   }

@@ -1,8 +1,8 @@
 #include "cpython/packages.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <pybind11/eval.h>
 
+#include "base/hash_tables.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/package_calls.h"
@@ -81,7 +81,7 @@ bool is_package_class(PyTypeObject* type) {
   const bool is_usual = type == &PyFloat_Type || type == &PyLong_Type || type == &PyTuple_Type ||
                         type == &PyList_Type || type == &PyUnicode_Type || type == &PyBool_Type;
   if (is_usual || !has_packages()) return false;
-  static auto& known = *new absl::flat_hash_map<PyTypeObject*, bool>;
+  static auto& known = *new FlatMap<PyTypeObject*, bool>;
   if (const auto found = known.find(type); found != known.end()) return found->second;
   const py::handle kept = py::handle(reinterpret_cast<PyObject*>(type)).inc_ref();
   const py::object name =

@@ -256,9 +256,12 @@ SealedDict::SealedDict(Machine& machine, std::string_view bytes, void (*on_open)
 
 void SealedDict::open(Cell& value) noexcept {
   try {
+    machine_.require_sound();
     std::string_view bytes = bytes_.substr(value.word);
     value = opened_.emplace_back(read(machine_, bytes, 1));
     if (on_open_ != nullptr) on_open_(value);
+  } catch (const std::bad_alloc&) {
+    machine_.spoil();
   } catch (...) {  // NOLINT(bugprone-empty-catch): whatever reads the cell gives its record up.
   }
 }

@@ -24,9 +24,12 @@ namespace {
 template <class Action>
 Cell guarded(Frame* frame, Action action) noexcept {
   try {
+    frame->session->machine.require_sound();
     return action(*frame->session);
   } catch (const Raised& raised) {
     return Cell::failed(raised.failure);
+  } catch (const std::bad_alloc&) {
+    frame->session->machine.spoil();
   } catch (const FoldFailed&) {
     frame->session->fold_failure = std::current_exception();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): CPython will meet it too.
@@ -297,10 +300,10 @@ int64_t view_text(Frame* frame, uint64_t column, uint64_t code) {
 template <class Result, class Search>
 Result search_or(Frame* frame, Result harmless, Search search) noexcept {
   try {
+    frame->session->machine.require_sound();
     return search(frame->session->searches);
   } catch (const std::bad_alloc&) {
-    frame->session->fold_failure = std::current_exception();
-    frame->end = 0;
+    frame->session->machine.spoil();
     return harmless;
   }
 }
@@ -335,8 +338,9 @@ const uint8_t* members(Frame* frame, uint64_t column, const TextSet* set) {
 }
 
 uintptr_t bytes_by_row(Frame* frame, uint64_t column, const uint8_t* members) {
-  return members != nullptr ? frame->session->searches.by_row(column, members)
-                            : reinterpret_cast<uintptr_t>(frame->columns[column].values);
+  const auto nowhere = reinterpret_cast<uintptr_t>(frame->columns[column].values);
+  if (members == nullptr) return nowhere;
+  return search_or(frame, nowhere, [&](Searches& s) { return s.by_row(column, members); });
 }
 
 int64_t keep_for_entry(Frame* frame, uint64_t column, Cell* entry, Tag tag, int64_t word) {
@@ -382,8 +386,8 @@ int64_t intern_entries(Frame* frame, uint64_t column) {
   return reinterpret_cast<int64_t>(frame->texts[column]);
 }
 
-int64_t grow_addends(Frame* frame, uint64_t sink) {
-  return guarded_word(frame, [&](Session& s) { s.sinks[sink].addends().grow(); });
+int64_t make_room_for_addend(Frame* frame, uint64_t sink) {
+  return guarded_word(frame, [&](Session& s) { return s.sinks[sink].addends().make_room(); });
 }
 
 // NaN if only the Python engine can tell.
@@ -473,7 +477,7 @@ std::vector<Helper> all_helpers() {
       helper("offer", offer),
       helper("list_addend", list_addend),
       helper("intern_entries", intern_entries),
-      helper("grow_addends", grow_addends),
+      helper("make_room_for_addend", make_room_for_addend),
       helper("decide", decide, Effects::kReads),
       helper("round_to_digits", round_to_digits, Effects::kNone),
       binary("float_modulo", float_modulo),

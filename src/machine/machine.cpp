@@ -88,7 +88,7 @@ bool only_reads(const Call& call) {
 }  // namespace
 
 Machine::Machine(const Program& program, const Manifest& manifest, Library& library, int64_t& alarm)
-    : program_(program), library_(library), heap_(alarm) {
+    : program_(program), library_(library), alarm_(alarm), heap_(alarm) {
   for (const Instruction& instruction : manifest.operations) {
     operations_.push_back(resolve(instruction));
   }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <new>
 #include <span>
 #include <vector>
 
@@ -71,6 +72,17 @@ class Machine {
   }
   Heap& heap() { return heap_; }
 
+  // A failed allocation may leave anything half changed, so nothing here may be used again. Where
+  // its exception cannot pass, as through compiled code, spoil() stands for it, and ends the
+  // kernel.
+  void spoil() noexcept {
+    is_spoiled_ = true;
+    alarm_ = 0;
+  }
+  void require_sound() const {
+    if (is_spoiled_) throw std::bad_alloc();
+  }
+
   // Runs one of the manifest's operations. May return a kFailed cell in place of raising.
   Cell apply(uint32_t operation, std::span<const Cell> arguments);
   // The same for one that reads_text(). Its arguments may be loose, and so may its result, unless
@@ -135,6 +147,8 @@ class Machine {
 
   const Program& program_;
   Library& library_;
+  int64_t& alarm_;
+  bool is_spoiled_ = false;
   Heap heap_;
   std::optional<DecimalContext> decimal_context_;
   std::vector<Operation> operations_;

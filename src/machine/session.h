@@ -53,7 +53,7 @@ struct Session {
   std::deque<KeyIndex> indexes;
   std::deque<MemoTable> memos;
   std::optional<Tallies> tallies;
-  // To throw once the kernel has returned: a sink's FoldFailed, or a search's lack of memory.
+  // To throw once the kernel has returned: a sink's FoldFailed.
   std::exception_ptr fold_failure;
 };
 

@@ -229,7 +229,8 @@ Cell* value_in(Table& table, Cell* row) noexcept {
   return &value;
 }
 
-Cell* opened(Cell* value) {
+Cell* opened(const Machine& machine, Cell* value) {
+  machine.require_sound();
   if (value != nullptr && value->tag == Tag::kFailed) give_up();
   return value;
 }
@@ -251,11 +252,12 @@ const Cell* find_row(const Machine& machine, const Table& table, Cell key) {
 }
 
 Cell* find(const Machine& machine, Table& table, Cell key) {
-  return opened(value_in(table, search(machine, table, key, hash(machine, key)).row));
+  return opened(machine, value_in(table, search(machine, table, key, hash(machine, key)).row));
 }
 
 Cell* find_spread(const Machine& machine, Table& table, const SpreadKey& key) {
-  return opened(value_in(table, search(machine, table, key, hash_items(machine, key.items)).row));
+  return opened(machine,
+                value_in(table, search(machine, table, key, hash_items(machine, key.items)).row));
 }
 
 Cell* find_plain(const Machine& machine, Table& table, Cell key) noexcept {

@@ -63,7 +63,7 @@ TextSet::TextSet(const Machine& machine, Cell container) {
   const size_t bits = std::bit_ceil(std::max(kLeastBits, kBitsPerText * size));
   endings_.resize(bits / 64);
   shift_ = std::countl_zero(bits) + 1;
-  texts_.reserve(size);
+  texts_ = absl::flat_hash_set<std::string_view>(size + size / 7 + 1);
   is_whole = 1;
   std::vector<std::string_view> texts;
   texts.reserve(size);

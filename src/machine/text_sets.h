@@ -31,6 +31,7 @@ class TextSet {
  private:
   bool may_have(uint64_t ending) const;
 
+  // It can prefetch. It is made with room for all, since it must never grow (base/hash_tables.h).
   absl::flat_hash_set<std::string_view> texts_;
   // A bit for a hash of each text's length and last bytes. It rules out nearly all other texts.
   std::vector<uint64_t> endings_ = {0};

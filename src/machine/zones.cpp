@@ -1,13 +1,12 @@
 #include "machine/zones.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <map>
 
 #include "base/codec.h"
+#include "base/hash_tables.h"
 #include "program/built_times.h"
 
 namespace chunkwise::codegen {
@@ -24,7 +23,7 @@ struct Span {
 struct Zone {
   // Pages that are never written cost nothing.
   std::unique_ptr<int64_t[], decltype(&std::free)> tables{nullptr, std::free};
-  absl::flat_hash_map<std::pair<Reading, int64_t>, std::vector<Span>> slots;
+  FlatMap<std::pair<Reading, int64_t>, std::vector<Span>> slots;
 };
 
 struct Known {

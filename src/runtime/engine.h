@@ -1,7 +1,8 @@
 // What runs a piece program over records: native code, or the Python engine. One thread each.
 //
 // An engine never undoes anything. When it meets a record that it cannot finish it says so, and
-// its caller starts it again and stops short of that record.
+// its caller starts it again and stops short of that record. An engine that has thrown
+// std::bad_alloc may only be destroyed.
 #pragma once
 
 #include <optional>

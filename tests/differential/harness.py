@@ -145,14 +145,19 @@ def split(source, table=None, function="job", parameters=None, **options):
     """One run. `without` lists the optimisations to switch off, and `modules` has the source of
     those that the job imports."""
     request = dict(native=True, piece_records=100, seed=1, explain=False, python_minor=0)
-    request.update(threshold=NEVER_HELD, scale=1, modules={}, **_usual)
+    request.update(threshold=NEVER_HELD, scale=1, modules={}, fails_allocations=False, **_usual)
     request.update(
         options,
         source=textwrap.dedent(source),
         function=function,
         parameters=parameters_source(parameters or {}),
     )
-    return Run(**RUNNER.ask(table or tables.transactions(), request))
+    run = Run(**RUNNER.ask(table or tables.transactions(), request))
+    # The product gets past a mistake of its own at the cost of time, which no answer would show.
+    if slips := [name for name in run.probes if name.startswith("slip.")]:
+        RUNNER.stop()
+        raise AssertionError(f"{slips}: {run.reasons}\n{request['source']}")
+    return run
 
 
 @functools.cache

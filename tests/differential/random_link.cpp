@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "base/sample_page.h"
+#include "failing_allocations.h"
 #include "runtime/link.h"
 #include "runtime/partial.h"
 
@@ -62,14 +63,30 @@ RoundResult RandomLink::run_round(const RoundRequest& asked) {
       if (++lane > longest_lane) CW_PROBE("the longest lane grew");
       longest_lane = std::max(longest_lane, lane);
     }
-    result.partials.push_back(
-        worker_.run(code, machine_code.object, piece, opened.source(), &scratch_, keeping));
+    result.partials.push_back(run_piece([&] {
+      return worker_.run(code, machine_code.object, piece, opened.source(), &scratch_, keeping);
+    }));
   }
   opened.table.skip_outside({});
   result.statistics.pieces = result.partials.size();
   result.table_records = 1000 * table_.rows_in(KeySet::all()).size();  // As if it were large.
   if (request.merge) merge_at_random(code, request, result.partials);
   return result;
+}
+
+PartialResult RandomLink::run_piece(const std::function<PartialResult()>& run) const {
+  if (!options_.fails_allocations) return run();
+  for (uint64_t after = 0;; ++after) {
+    const FailingAllocation failing(after);
+    try {
+      PartialResult result = run();
+      if (FailingAllocation::has_failed()) CW_PROBE("a piece outlived a failed allocation");
+      return result;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kOutOfMemory || !FailingAllocation::has_failed()) throw;
+      CW_PROBE("a piece lacked memory");
+    }
+  }
 }
 
 RoundRequest RandomLink::with_seeds_divided(RoundRequest request) {

@@ -1,6 +1,7 @@
 // Stands where the cluster would, and cuts, merges and pages at random.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "codegen/compile.h"
@@ -12,8 +13,9 @@ namespace chunkwise {
 struct CutOptions {
   size_t piece_records = 1;  // On average.
   bool native = true;
-  bool shelf = true;   // A small one, so that it is often full.
-  uint64_t scale = 1;  // The table says that it has this many times its records.
+  bool shelf = true;               // A small one, so that it is often full.
+  uint64_t scale = 1;              // The table says that it has this many times its records.
+  bool fails_allocations = false;  // Each piece is run with each of them failing in turn.
 };
 
 class RandomLink : public TableLink {
@@ -41,6 +43,7 @@ class RandomLink : public TableLink {
   std::set<Key> choose_cuts(const RoundRequest& request, const MemoryScratch::Opened& opened);
   void merge_at_random(const PieceCode& code, const RoundRequest& request,
                        std::vector<PartialResult>& partials);
+  PartialResult run_piece(const std::function<PartialResult()>& run) const;
   const CompiledProgram& compiled(const Bytes& program);
 
   MemoryTable& table_;

@@ -89,7 +89,8 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
   }
   RandomLink link(table, worker,
                   {request["piece_records"].cast<size_t>(), request["native"].cast<bool>(),
-                   request["seed"].cast<uint64_t>() % 3 != 1, request["scale"].cast<uint64_t>()});
+                   request["seed"].cast<uint64_t>() % 3 != 1, request["scale"].cast<uint64_t>(),
+                   request["fails_allocations"].cast<bool>()});
   py::dict reply = describe(run_job(job, link));
   reply["programs"] = link.programs();
   reply["scratch_rows"] = link.scratch()->rows_written();

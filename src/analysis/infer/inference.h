@@ -5,9 +5,8 @@
 // changes.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "analysis/infer/heap.h"
@@ -65,7 +64,7 @@ struct Inference {
   bool nans_may_meet = false;
   bool has_arrays = false;  // A kBuilt may be an array or a frame, which the job may change later.
   Kinds compared = 0;       // Of kForeign and kBuilt: what the loop may compare or hash.
-  absl::node_hash_map<const Instruction*, Behaviour> behaviours;
+  std::unordered_map<const Instruction*, Behaviour> behaviours;
   std::vector<Abstract> registers;  // Of the body: all that each may hold.
   // By function: its captures and parameters, if it is called.
   std::vector<std::vector<Abstract>> parameters;

@@ -318,10 +318,14 @@ class SinkEmitter {
   // Adding to the group's total here would be slower: later loads wait for a store whose address
   // takes long to find.
   void list_word(Wire group, Wire addend) {
+    const auto make_room = [&] {
+      addend_count(f_, index_) =
+          f_.integer(f_.call_checked("make_room_for_addend", {f_.frame(), f_.word(index_)}));
+    };
+    const Wire capacity = f_.load_word(field(offsetof(SinkState, addend_capacity)));
+    f_.when(f_.CreateICmpEQ(addend_count(f_, index_)->payload, capacity), make_room,
+            Odds::kUnlikely);
     const Wire count = addend_count(f_, index_)->payload;
-    f_.when(
-        f_.CreateICmpEQ(count, f_.load_word(field(offsetof(SinkState, addend_capacity)))),
-        [&] { f_.call_checked("grow_addends", {f_.frame(), f_.word(index_)}); }, Odds::kUnlikely);
     const Wire addends = f_.load_pointer(field(offsetof(SinkState, addends)));
     f_.store(addend, f_.element(addends, count, sizeof(int64_t)));
     if (!keys_.empty()) {

@@ -1,6 +1,5 @@
 #include "driver/guard/traces.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/hash_tables.h"
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/dict_digest.h"
@@ -115,7 +115,7 @@ void tidy() {
 
 void watch_shared_objects() {
   tidy();
-  absl::flat_hash_set<PyObject*> seen;
+  FlatSet<PyObject*> seen;
   std::vector<PyObject*> waiting = {PyImport_GetModuleDict(), resident_support().ptr(),
                                     reinterpret_cast<PyObject*>(&PyBaseObject_Type)};
   const py::object abstract = library_object("abc.ABCMeta");

@@ -1,10 +1,9 @@
 #include "driver/result/plain_result.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cmath>
 
+#include "base/hash_tables.h"
 #include "base/optimisation.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
@@ -100,7 +99,7 @@ class Survey {
     return is_bare;
   }
 
-  absl::flat_hash_map<PyObject*, bool> shared_;  // False too while it is being gone through.
+  FlatMap<PyObject*, bool> shared_;  // False too while it is being gone through.
 };
 
 class Writer {
@@ -166,7 +165,7 @@ class Writer {
   std::span<const py::object> classes_;
   PartPickler pickler_;
   ValuePickler values_;
-  absl::flat_hash_map<PyObject*, uint32_t> places_;
+  FlatMap<PyObject*, uint32_t> places_;
   std::vector<py::object> kept_;  // So that no other object gets their addresses.
 };
 

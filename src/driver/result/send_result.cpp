@@ -1,7 +1,6 @@
 #include "driver/result/send_result.h"
 
-#include <absl/container/flat_hash_set.h>
-
+#include "base/hash_tables.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/size_cap.h"
@@ -76,7 +75,7 @@ class JsonNames {
 
  private:
   bool only_null_;  // No other name can repeat.
-  absl::flat_hash_set<Py_hash_t> hashes_;
+  FlatSet<Py_hash_t> hashes_;
 };
 
 // JSON and repr: entries between two brackets.

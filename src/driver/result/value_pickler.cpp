@@ -121,8 +121,7 @@ void ValuePickler::write_text(std::string_view text) {
 
 void ValuePickler::write_str(std::string_view text) {
   if (text.size() > kLongestSharedText) return write_text(text);
-  if (const auto known = texts_.find(absl::string_view(text.data(), text.size()));
-      known != texts_.end()) {
+  if (const auto known = texts_.find(text); known != texts_.end()) {
     return recall(known->second);
   }
   write_text(text);

@@ -2,10 +2,9 @@
 // are one object, so only classes and short texts go in the memo. For the driver's thread only.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
 
+#include "base/hash_tables.h"
 #include "cpython/records.h"
 #include "driver/result/results.h"
 #include "program/type.h"
@@ -71,7 +70,7 @@ class ValuePickler {
   std::vector<bool> is_named_tuple_;  // By class.
   bool are_records_dicts_ = has_record_class();
   uint32_t next_place_ = 0;
-  absl::flat_hash_map<std::string, uint32_t> texts_;
+  FlatMap<std::string, uint32_t, ViewHash> texts_;
   std::vector<uint32_t> column_names_;  // Their places.
   std::shared_ptr<const RecordClass::Fetched> fetched_;
   size_t next_record_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/probe.h"
 #include "base/vector_clones.h"
 #include "machine/decimals.h"
 #include "machine/sinks/column_builder.h"
@@ -81,6 +82,18 @@ void Addends::grow() {
   state_.addends = words_.data();
   state_.addend_rows = rows_.data();
   state_.addend_capacity = rows_.size();
+}
+
+int64_t Addends::make_room() {
+  state_.addend_count = state_.addend_capacity;
+  // An inner loop may list thousands for each record.
+  settle();
+  if (state_.addend_count == state_.addend_capacity) {
+    grow();
+  } else {
+    CW_PROBE("addends were totalled inside a block");
+  }
+  return static_cast<int64_t>(state_.addend_count);
 }
 
 void Addends::list(uint32_t group, Cell addend) {

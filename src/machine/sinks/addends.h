@@ -15,8 +15,8 @@ class Addends {
   Addends(Machine& machine, SinkState& state, Tags tags, bool ordered)
       : machine_(machine), state_(state), tags_(tags), ordered_(ordered) {}
 
-  // Makes room in the state's buffers.
-  void grow();
+  // For compiled code that has filled the state's buffers. Returns how many are listed now.
+  int64_t make_room();
   // For addends that are not listed as words.
   void list(uint32_t group, Cell addend);
   // These are for addends that are words. `groups` is null if the sink has no keys.
@@ -47,6 +47,7 @@ class Addends {
   Cell listed_at(size_t i) const {
     return lists_words(tags_) ? Cell{tags_.first(), words_[i]} : cells_[i];
   }
+  void grow();
   int64_t* extend(const uint32_t* groups, size_t count);
   template <class WordAt>
   void add_to_totals(const uint32_t* groups, size_t count, double magnitude, WordAt word_at);

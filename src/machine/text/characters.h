@@ -2,12 +2,11 @@
 // no second table that could differ from its own. One thread.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <string>
 #include <string_view>
 
+#include "base/hash_tables.h"
 namespace chunkwise::codegen {
 
 class Machine;
@@ -65,8 +64,8 @@ class Characters {
 
   Machine& machine_;
   // By code point and question.
-  absl::flat_hash_map<uint32_t, bool> tests_;
-  absl::flat_hash_map<uint32_t, std::string> casings_;
+  FlatMap<uint32_t, bool> tests_;
+  FlatMap<uint32_t, std::string> casings_;
   char ascii_ = 0;
 };
 

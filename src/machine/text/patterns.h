@@ -2,12 +2,11 @@
 // that and Python's `re` are sure to agree. One thread.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <memory>
 #include <optional>
 
+#include "base/hash_tables.h"
 #include "machine/objects.h"
 #include "machine/text/pattern_syntax.h"
 
@@ -92,8 +91,8 @@ class Patterns {
 
   Machine& machine_;
   std::array<Recent, size_t{1} << kRecentBits> recent_;
-  absl::flat_hash_map<std::pair<int64_t, int64_t>, Known> known_;  // By their words.
-  absl::flat_hash_map<uint32_t, bool> agreements_;                 // By code point and question.
+  FlatMap<std::pair<int64_t, int64_t>, Known> known_;  // By their words.
+  FlatMap<uint32_t, bool> agreements_;                 // By code point and question.
 };
 
 }  // namespace chunkwise::codegen
