@@ -17,6 +17,9 @@ void print_log(const Json& log) {
     fmt::print("The log's member {} is recovering ({}).\n", text_of(member["address"]),
                text_of(member["standing"]));
   }
+  for (const Json& node : log.value("silent", Json())) {
+    fmt::print("{} does not answer, and may have more of the log.\n", text_of(node));
+  }
 }
 
 void print_copies(const Json& status) {
@@ -232,10 +235,18 @@ void finish_upgrade(const Target& target) {
              text_of(answer["protocol"]));
 }
 
-void trust_disks(const Target& target) {
-  const Json log = target.connect()->post("/v1/trust-disks", Json::object());
+void trust_disks(const Target& target, const std::vector<Address>& gone) {
+  const Json log = target.connect()->post("/v1/trust-disks", {{"gone", gone}});
   for (const Json& member : log["members"]) {
     fmt::print("{}: {}\n", text_of(member["address"]), text_of(member["standing"]));
+  }
+  if (!log.contains("went_on_from")) return;
+  const Json& source = log["went_on_from"];
+  fmt::print("The commit log serves. It went on from epoch {}, as {} had it.\n",
+             text_of(source["epoch"]), text_of(source["address"]));
+  if (source["last_known_epoch"] > source["epoch"]) {
+    fmt::print("It had reached epoch {} or later, and the writes since are lost.\n",
+               text_of(source["last_known_epoch"]));
   }
 }
 

@@ -53,7 +53,7 @@ void set_maintenance(const Target& target, const Address& address, const std::st
 void wait_until_stoppable(const Target& target, const Address& address, const std::string& domain,
                           Duration patience);
 void finish_upgrade(const Target& target);
-void trust_disks(const Target& target);
+void trust_disks(const Target& target, const std::vector<Address>& gone);
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 void rotate_secret(const std::filesystem::path& folder);
 void replace_secret(const std::filesystem::path& folder);

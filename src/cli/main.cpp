@@ -304,14 +304,18 @@ class CommandLine {
                           [this] { give_up_ranges(target_, table_); });
     CLI::Option* accept =
         give_up.add_flag("--accept-loss", table_.accept_loss, "Empty them. This cannot be undone");
-    give_up.add_option("--gone", table_.gone, "HOST:PORT of nodes whose disks will never return")
-        ->delimiter(',')
-        ->allow_extra_args(false)
-        ->needs(accept);
+    add_gone(give_up)->needs(accept);
     give_up
         .add_flag("--discard-older", table_.discard_older,
                   "Also those that have lost only later writes")
         ->needs(accept);
+  }
+
+  CLI::Option* add_gone(CLI::App& command) {
+    return command
+        .add_option("--gone", table_.gone, "HOST:PORT of nodes whose disks will never return")
+        ->delimiter(',')
+        ->allow_extra_args(false);
   }
 
   void add_erasing() {
@@ -549,10 +553,11 @@ class CommandLine {
     add_client_command("finish-upgrade",
                        "Turn a new release's formats on; there is then no way back",
                        [this] { finish_upgrade(target_); });
-    add_client_command("trust-disks", "Let a waiting commit log go on with the disks that are left",
-                       [this] { trust_disks(target_); })
-        .add_flag("--accept-loss", accept_loss_, "Acknowledged writes may be lost")
-        ->required();
+    CLI::App& trust = add_client_command(
+        "trust-disks", "Let a waiting commit log go on with the disks that are left",
+        [this] { trust_disks(target_, table_.gone); });
+    trust.add_flag("--accept-loss", accept_loss_, "Acknowledged writes may be lost")->required();
+    add_gone(trust);
     add_command("settings", "List the settings and their defaults", print_settings);
   }
 

@@ -10,6 +10,7 @@
 #include "log/landmark.h"
 #include "log/leader_finder.h"
 #include "log/quorum.h"
+#include "log/trust.h"
 
 namespace chunkwise {
 
@@ -27,22 +28,6 @@ bool is_bare_read(const raft::Read& read) {
 }
 bool is_bare_read(const raft::Propose& /*propose*/) {
   return false;
-}
-
-Epoch own_end(const LogStatus& status) {
-  const auto seat = std::ranges::find(status.seats, status.address, &LogSeatStatus::address);
-  return seat == status.seats.end() ? Epoch{} : seat->synced;
-}
-
-// The learner with the longest log, if the only voter has answered with a shorter one.
-const LogStatus* find_heir(const std::vector<LogStatus>& statuses) {
-  const auto best = std::ranges::max_element(statuses, {}, own_end);
-  if (best == statuses.end() || std::ranges::count(best->seats, true, &LogSeatStatus::voter) != 1) {
-    return nullptr;
-  }
-  const Address& voter = std::ranges::find(best->seats, true, &LogSeatStatus::voter)->address;
-  const auto answer = std::ranges::find(statuses, voter, &LogStatus::address);
-  return answer != statuses.end() && own_end(*answer) < own_end(*best) ? &*best : nullptr;
 }
 
 Error lost_history(const Answer& answer) {
@@ -66,8 +51,10 @@ class LogClient::Impl {
 
   raft::LeaderFinder& finder() { return finder_; }
   void take_detour(raft::Detour& detour) { detour_ = &detour; }
-  void steer_by(raft::Landmark& landmark, std::function<bool()> has_seat) {
+  void steer_by(raft::Landmark& landmark, std::function<bool()> has_seat,
+                std::function<raft::Testimony()> testify) {
     landmark_ = &landmark;
+    testify_ = std::move(testify);
     has_seat_ = std::move(has_seat);
   }
   Stamp seen() const { return seen_; }
@@ -180,49 +167,22 @@ class LogClient::Impl {
     co_return passed(std::move(*answer));
   }
 
-  Task<std::vector<LogStatus>> survey() {
-    // The first round may only find out who the members are.
-    for (const auto& reply : co_await ask_contacts()) {
-      finder_.learn(reply);
+  Task<raft::Survey> survey() {
+    raft::Survey survey =
+        co_await raft::Survey::take(env_, finder_.contacts(), settings_.election_timeout, testify_);
+    for (const LogStatus& member : survey.summary().members) {
+      finder_.suggest({member.address});
+      finder_.learn({member});
     }
-    std::vector<LogStatus> statuses;
-    std::set<Address> seated;
-    for (auto& reply : co_await ask_contacts()) {
-      for (const LogSeatStatus& seat : reply.status.seats) {
-        seated.insert(seat.address);
-      }
-      if (!reply.status.waiting.empty()) seated.insert(reply.status.address);
-      statuses.push_back(std::move(reply.status));
-    }
-    std::erase_if(statuses, [&](const LogStatus& each) { return !seated.contains(each.address); });
-    std::ranges::sort(statuses, {}, &LogStatus::address);
-    co_return statuses;
+    co_return survey;
   }
 
-  Task<std::vector<LogStatus>> trust_disks() {
-    std::vector<LogStatus> statuses = co_await survey();
-    const bool led = std::ranges::any_of(
-        statuses, [](const LogStatus& status) { return status.leader == status.address; });
-    if (led) co_return statuses;
-    const LogStatus* heir = find_heir(statuses);
-    raft::TrustDisk trust;
-    if (heir != nullptr) {
-      trust.take_over_in_term = std::ranges::max_element(statuses, {}, &LogStatus::term)->term + 1;
-    }
-    for (LogStatus& status : statuses) {
-      if (heir != nullptr && heir != &status) continue;
-      auto trusted =
-          co_await attempt(env_.rpc().call(status.address, trust, 2 * settings_.election_timeout));
-      if (trusted) status = trusted.take();
-    }
-    co_return statuses;
+  Task<TrustedLog> trust_disks(std::vector<Address> gone, Time deadline) {
+    return raft::trust_disks(
+        env_, settings_, [this] { return survey(); }, std::move(gone), deadline);
   }
 
  private:
-  Task<std::vector<raft::Locate::Reply>> ask_contacts() {
-    return raft::ask_all(env_, finder_.contacts(), settings_.election_timeout);
-  }
-
   Error unavailable() const {
     return {ErrorCode::kUnavailable, "the commit log is not available: {}", finder_.trouble()};
   }
@@ -374,6 +334,7 @@ class LogClient::Impl {
   raft::Detour* detour_ = nullptr;
   raft::Landmark* landmark_ = nullptr;
   std::function<bool()> has_seat_ = [] { return false; };
+  std::function<raft::Testimony()> testify_ = [] { return raft::Testimony(); };
   Semaphore slots_{kCallsInCrowd};
   Stamp seen_;
   raft::ConfirmedStamps confirmed_;
@@ -416,8 +377,9 @@ Task<> LogClient::wait_for_copy(Epoch epoch) {
 Task<> LogClient::verify(Stamp seen, Time deadline) {
   return impl_->verify(seen, deadline);
 }
-void LogClient::steer_by(raft::Landmark& landmark, std::function<bool()> has_seat) {
-  impl_->steer_by(landmark, std::move(has_seat));
+void LogClient::steer_by(raft::Landmark& landmark, std::function<bool()> has_seat,
+                         std::function<raft::Testimony()> testify) {
+  impl_->steer_by(landmark, std::move(has_seat), std::move(testify));
 }
 void LogClient::take_detour(raft::Detour& detour) {
   impl_->take_detour(detour);
@@ -452,11 +414,11 @@ std::string LogClient::trouble() const {
 void LogClient::suggest(const std::vector<Address>& members) {
   impl_->finder().suggest(members);
 }
-Task<std::vector<LogStatus>> LogClient::survey() {
-  return impl_->survey();
+Task<LogSurvey> LogClient::survey() {
+  co_return (co_await impl_->survey()).summary();
 }
-Task<std::vector<LogStatus>> LogClient::trust_disks() {
-  return impl_->trust_disks();
+Task<TrustedLog> LogClient::trust_disks(std::vector<Address> gone, Time deadline) {
+  return impl_->trust_disks(std::move(gone), deadline);
 }
 
 }  // namespace chunkwise

@@ -16,6 +16,7 @@ namespace chunkwise {
 namespace raft {
 struct Call;
 struct PassedAnswer;
+struct Testimony;
 class Detour;
 class Landmark;
 }  // namespace raft
@@ -62,8 +63,9 @@ class LogClient {
   Task<> follow(Stamp stamp);
 
   // Keeps the node's landmark up to date. Until a log that has it answers, the calls above wait.
-  // `has_seat` says whether this node keeps a copy of the log.
-  void steer_by(raft::Landmark& landmark, std::function<bool()> has_seat);
+  // `has_seat` says whether this node keeps a copy of the log, and `testify` how much.
+  void steer_by(raft::Landmark& landmark, std::function<bool()> has_seat,
+                std::function<raft::Testimony()> testify);
   // From now on the calls above go where `detour` says. It must live for as long as any is made.
   void take_detour(raft::Detour& detour);
   // Makes another client's call. Only with `may_detour` can it be joined with others, and pass
@@ -91,10 +93,12 @@ class LogClient {
   void suggest(const std::vector<Address>& members);
 
   // What each member that answers says about itself. It needs no leader.
-  Task<std::vector<LogStatus>> survey();
-  // The operator's word that the disks of the members that answer are the best that is left: they
-  // may then elect by plain majority, which can lose acknowledged writes. Returns their states.
-  Task<std::vector<LogStatus>> trust_disks();
+  Task<LogSurvey> survey();
+  // The operator's word that the present members' disks are the best that is left: they go on from
+  // the best log among them, which can lose acknowledged writes. Returns once the log serves.
+  // Throws kInvalidInput while a node that may have more is silent and not among `gone`, and
+  // kUnavailable at the deadline.
+  Task<TrustedLog> trust_disks(std::vector<Address> gone, Time deadline);
 
  private:
   class Impl;

@@ -13,7 +13,8 @@ struct HardState {
   Standing standing = Standing::kBlank;
   Term term;
   Address vote;
-  // While it recovers: where a mark says that its log once ended. It votes as if it still did.
+  // While it recovers: where a mark says that its log once ended, or where the best log ended
+  // when it was trusted. It votes as if its own did.
   Position floor;
   CW_FIELDS(cluster, address, incarnation, standing, term, vote, floor)
 };

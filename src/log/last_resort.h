@@ -15,6 +15,10 @@ inline constexpr std::string_view kNoLogLeft =
     "this member has no log, so it can only follow one that has. If none has, make new credentials "
     "with `chunkwise init`, create a new cluster with them, and restore a backup";
 
+inline constexpr std::string_view kNoMemberHasALog =
+    "No member has a log any more. Make new credentials with `chunkwise init`, create a new "
+    "cluster with them, and restore a backup";
+
 inline std::string learner_can_take_over(const Address& learner) {
   return fmt::format(
       "Only if the voter is running and has lost its disk, `trust-disks` goes on from the copy of "

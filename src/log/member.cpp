@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "log/callers.h"
 #include "log/compactor.h"
 #include "log/landmark.h"
 #include "log/log_store.h"
@@ -32,9 +33,7 @@ class LogMember::Impl {
 
   void refer_to(LogClient& client) {
     referrer_ = &client;
-    client.steer_by(landmark_, [this] {
-      return raft_ && raft_->log().membership().find(env_.address()) != nullptr;
-    });
+    client.steer_by(landmark_, [this] { return has_seat(); }, [this] { return testify(); });
   }
 
   void screen_questions(std::function<void(std::string_view)> screen) {
@@ -59,6 +58,7 @@ class LogMember::Impl {
     LogStatus status = raft_->status();
     status.applied = applied_;
     if (has_lost_its_vote()) status.waiting.clear();
+    if (is_former_voter()) status.seats.clear();
     if (!disk_trouble_.empty()) status.waiting = disk_trouble_;
     return status;
   }
@@ -141,6 +141,36 @@ class LogMember::Impl {
            raft_->log().membership().epoch <= landmark_.stamp().epoch;
   }
 
+  bool is_former_voter() const {
+    return has_lost_its_vote() && raft_->log().membership().is_voter(env_.address()) &&
+           raft_->log().last() < landmark_.stamp().epoch;
+  }
+
+  bool has_seat() const {
+    return raft_ && raft_->log().membership().find(env_.address()) != nullptr;
+  }
+
+  raft::Testimony testify() const {
+    if (!raft_) return {};
+    raft::Testimony testimony = raft_->testify();
+    if (referrer_ != nullptr) testimony.add({.committed = referrer_->seen().epoch});
+    testimony.add({.committed = data_held_});
+    return testimony;
+  }
+
+  // A log that has gone on without this node must not come back from the copy in which it has a
+  // seat. Only the leader can say that it has none, and sends a snapshot to put in that one's
+  // place.
+  Task<> give_up_lost_seat() {
+    while (true) {
+      co_await env_.sleep(4 * settings_.election_timeout);
+      const bool is_left_out = has_seat() && leader().empty() && referrer_ != nullptr &&
+                               referrer_->seen().epoch > raft_->log().last();
+      if (is_left_out && !std::exchange(is_fetching_, true))
+        co_await fetch_snapshot(raft_->log().last().next());
+    }
+  }
+
   // It comes as a leader's message, which any node may get at any time.
   Task<> fetch_snapshot(Epoch epoch) {
     const absl::Cleanup done = [this] { is_fetching_ = false; };
@@ -178,6 +208,7 @@ class LogMember::Impl {
       spdlog::info("{} cannot vouch for its commit log, and is recovering", env_.address());
     }
     co_await landmark_.loaded();
+    note_protocol_of(start.log);
     raft_.emplace(std::move(start), seeds_, settings_, env_.random().next());
     raft_->set_landmark(landmark_.stamp());
     if (!seeds_.empty()) landmark_.set_seeded(true);
@@ -188,10 +219,23 @@ class LogMember::Impl {
     tasks_.spawn(run());
     tasks_.spawn(keep_time());
     tasks_.spawn(watch_file());
+    tasks_.spawn(give_up_lost_seat());
+  }
+
+  // Otherwise a node knows only once it has applied the entries, which takes a leader.
+  void note_protocol_of(const raft::EntryLog& log) const {
+    for (Epoch epoch = log.last(); epoch > log.base(); --epoch.value) {
+      if (log.at(epoch).commands.empty()) continue;
+      Bytes command = log.at(epoch).commands.back();
+      std::ignore = capture([&] { machine_.vet(command); });
+      return;
+    }
   }
 
   void serve() {
     peer_service_.serve<raft::Message>([this](raft::Message message, const Address& from) {
+      if (std::holds_alternative<raft::VoteRequest>(message.body))
+        callers_.note(from, landmark_.stamp().epoch);
       receive(from, std::move(message));
       return Empty{};
     });
@@ -205,7 +249,7 @@ class LogMember::Impl {
         [this](raft::Read call, const Address& from) { return tell(from, read(std::move(call))); });
     service_.serve<raft::Locate>([this](raft::Locate call) { return locate(call); });
     service_.serve<raft::TrustDisk>([this](raft::TrustDisk call) {
-      if (raft_->trust_disk()) {
+      if (!is_former_voter() && raft_->trust_disk(call.best)) {
         landmark_.forget();
         raft_->take_over({call.take_over_in_term});
       }
@@ -215,10 +259,8 @@ class LogMember::Impl {
     service_.serve<raft::Testify>([this](raft::Testify /*call*/, const Address& from) {
       // A seed may be another name for the node that asks.
       if (from == env_.address()) return raft::Testimony{.witness = from};
-      raft::Testimony testimony = raft_->testify();
-      if (referrer_ != nullptr) testimony.add({.committed = referrer_->seen().epoch});
-      testimony.add({.committed = data_held_});
-      return testimony;
+      callers_.note(from, landmark_.stamp().epoch);
+      return testify();
     });
     service_.serve<raft::Disown>([this](raft::Disown call, const Address& from) {
       stop_if_astray(call.landmark, from);
@@ -464,7 +506,13 @@ class LogMember::Impl {
           std::min(Duration(call.wait), settings_.election_timeout),
           led_term_.reach(leader().empty() ? std::max(wanted, led_term_.get().next()) : wanted));
     }
-    co_return raft::Locate::Reply{status(), referrer_ != nullptr ? referrer_->members() : voters()};
+    raft::Locate::Reply reply{status(), referrer_ != nullptr ? referrer_->members() : voters()};
+    if (call.wait == 0 && leader().empty()) {
+      std::ranges::copy(landmark_.voters(), std::back_inserter(reply.referrals));
+      std::ranges::copy(callers_.since(landmark_.stamp().epoch),
+                        std::back_inserter(reply.referrals));
+    }
+    co_return reply;
   }
 
   Env& env_;
@@ -474,6 +522,7 @@ class LogMember::Impl {
   LogClient* referrer_ = nullptr;
 
   raft::Landmark landmark_{env_};
+  raft::Callers callers_;
   Epoch data_held_;
   bool had_seeds_ = false;
   std::function<void(std::string_view)> screen_;

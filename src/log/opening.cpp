@@ -12,7 +12,7 @@ namespace {
 // Whether the log has a leader, or would elect one if this member answered with an empty disk.
 Task<bool> goes_on_without_it(LogClient* client) {
   if (client == nullptr) co_return false;
-  co_return could_elect(co_await client->survey());
+  co_return could_elect((co_await client->survey()).members);
 }
 
 }  // namespace

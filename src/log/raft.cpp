@@ -52,14 +52,14 @@ void Raft::found(std::vector<Bytes> commands) {
                  .commands = std::move(commands)});
 }
 
-bool Raft::trust_disk() {
+bool Raft::trust_disk(Position best) {
   if (has_live_leader()) return false;
   landmark_ = {};
   testimony_ = {};
   if (state_.standing == Standing::kSound) return true;
   CW_PROBE("log.disk_trusted");
   state_.standing = Standing::kTrusted;
-  state_.floor = {};
+  state_.floor = best;
   promise();
   return true;
 }
@@ -207,7 +207,7 @@ void Raft::finish_recovery() {
 std::string Raft::waiting() const {
   if (!leader_.empty()) return "";
   if (!log_.last() && standing_ == Standing::kTrusted) return std::string(kNoLogLeft);
-  if (log_.position() < state_.floor) {
+  if (is_behind_mark()) {
     return fmt::format("{} has lost entries: its disk ends at epoch {}, and it once held {}. {}",
                        self(), log_.last(), state_.floor.epoch, way_out());
   }

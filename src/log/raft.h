@@ -38,9 +38,10 @@ class Raft {
 
   // Makes a member without history the leader of a new log.
   void found(std::vector<Bytes> commands);
-  // False if it has a leader, and so does nothing.
-  bool trust_disk();
-  // For the learner of a lone voter that has lost its log: it leads this term, as the only voter.
+  // It then counts as sound, but for no log that is behind `best`. False if it has a leader, and so
+  // does nothing.
+  bool trust_disk(Position best = {});
+  // For a learner whose voters have lost their logs: it leads this term, as the only voter.
   void take_over(Term term);
   void set_landmark(Stamp landmark) { landmark_ = landmark; }
   // Others may have joined since its disk was written. So, with one or two voters, it leads after a
@@ -137,6 +138,7 @@ class Raft {
   std::string waiting() const;
 
   // raft_witness.cpp
+  bool is_behind_mark() const;
   std::vector<Address> silent_witnesses() const;
   std::vector<Address> awaited_witnesses() const;
   bool needs_witnesses() const;

@@ -21,11 +21,16 @@ std::vector<Address> seats_of(const Membership& membership) {
 
 }  // namespace
 
+// A trusted member's floor is another's log, which it never held.
+bool Raft::is_behind_mark() const {
+  return log_.position() < state_.floor && state_.standing != Standing::kTrusted;
+}
+
 Testimony Raft::testify() const {
   return {state_.term,
-          std::max(log_.position(), state_.floor),
+          is_behind_mark() ? state_.floor : log_.position(),
           std::max(committed_, landmark_.epoch),
-          log_.position() < state_.floor,
+          is_behind_mark(),
           seats_of(log_.membership()),
           self(),
           settings_.machine};
@@ -146,8 +151,7 @@ std::string Raft::way_out() const {
   const std::vector<Address> silent = silent_witnesses();
   const auto has_log = [](const auto& witness) { return !witness.second.seats.empty(); };
   if (silent.empty() && !log_.last() && std::ranges::none_of(witnesses_, has_log)) {
-    return "No node has a log any more. Make new credentials with `chunkwise init`, create a new "
-           "cluster with them, and restore a backup";
+    return std::string(kNoMemberHasALog);
   }
   return last_resort(silent);
 }

@@ -2,6 +2,7 @@
 // Read with kStale.
 #pragma once
 
+#include "base/protocol.h"
 #include "io/rpc.h"
 #include "log/client.h"
 #include "log/hosts.h"
@@ -39,6 +40,7 @@ struct Read {
 };
 
 // Any node answers: as soon as it knows of a leader in a term after `after`, or else after `wait`.
+// A survey does not wait, and is also referred to every node that may have a newer log.
 struct Locate {
   static constexpr std::string_view kMethod = "log.locate";
   struct Reply {
@@ -57,7 +59,13 @@ struct TrustDisk {
   using Reply = LogStatus;
 
   uint64_t take_over_in_term = 0;  // See Raft::take_over; 0 for a member that need not.
-  CW_FIELDS(take_over_in_term)
+  Position best;                   // The member votes for no log that is behind this.
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(take_over_in_term);
+    if (archive.format() >= format_of_protocol(kProtocolOf07)) archive(best);
+  }
 };
 
 // Any node answers.
@@ -74,8 +82,5 @@ struct Disown {
   Stamp landmark;
   CW_FIELDS(landmark)
 };
-
-// The answers of those of `nodes` that give one in time, in the same order.
-Task<std::vector<Locate::Reply>> ask_all(Env& env, std::vector<Address> nodes, Duration timeout);
 
 }  // namespace chunkwise::raft

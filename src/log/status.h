@@ -47,4 +47,18 @@ struct LogStatus {
   CW_FIELDS(address, leader, term, standing, applied, seats, waiting)
 };
 
+// The log's present members, as the newest copy of it names them.
+struct LogSurvey {
+  std::vector<LogStatus> members;  // Those that answer.
+  // With no leader: the nodes that do not answer, and may have more of the log.
+  std::vector<Address> silent;
+};
+
+struct TrustedLog {
+  LogSurvey log;
+  Address source;   // Whose copy it has gone on from. Empty if it needed no help.
+  Epoch kept;       // Where that ended.
+  Epoch committed;  // The last epoch that any node knew of. Those after `kept` are lost.
+};
+
 }  // namespace chunkwise

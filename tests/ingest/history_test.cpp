@@ -32,7 +32,8 @@ class LostHistory : public TestCluster {
       machine(index).start();
     }
     simulator.run_for(2s);
-    simulator.run_on(machine(0), node(0).log().trust_disks());
+    simulator.run_on(machine(0),
+                     node(0).log().trust_disks({address(2)}, machine(0).env().now() + 30s));
     for (int64_t n = 100; n < 200; ++n) {
       write(0, {{n, 2}});
     }

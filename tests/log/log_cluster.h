@@ -155,6 +155,11 @@ class LogCluster {
     return decode<std::set<Bytes>>(simulator.run(client->query("all", after(timeout))).bytes);
   }
 
+  TrustedLog trust_disks(std::vector<Address> gone = {}) {
+    gone.push_back(simulator.env().address());  // Unlike a node, it answers no calls.
+    return simulator.run(client->trust_disks(std::move(gone), after(30s)));
+  }
+
   void replace_disk(size_t index, const DiskCopy& disk, bool keep_mark) {
     keep_mark ? node(index).crash() : node(index).reboot();
     node(index).restore_disk(disk);

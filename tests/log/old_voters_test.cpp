@@ -158,7 +158,7 @@ TEST(OldVoters, ANodeThatIsReallyAloneGoesOn) {
     power_cut(log);
     start(log, 0);
     EXPECT_THAT(why_it_waits(log, 0), HasSubstr("trust-disks"));
-    log.simulator.run(log.client->trust_disks());
+    log.trust_disks({"n1", "n2"});
     expect_one_history(log, 2);
     // It has no seeds.
     run_without_seeds(log, 0);
@@ -324,7 +324,7 @@ TEST(OldVoters, AStrayNodeNeverStopsALogWhoseLossWasAccepted) {
   log.client = std::make_unique<LogClient>(log.simulator.env(), log.addresses);
   start(log, 0);
   log.simulator.run_for(1s);
-  log.simulator.run(log.client->trust_disks());
+  log.trust_disks({"n1", "n2"});
   log.write("kept");
   log.simulator.run_for(2s);
   log.node(0).crash();

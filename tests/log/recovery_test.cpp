@@ -202,7 +202,7 @@ TEST(Recovery, NoLogBehindAMarkIsAcceptedUntilAnOperatorSaysSo) {
     log.client = std::make_unique<LogClient>(log.simulator.env(), log.addresses);
     EXPECT_THAT(why_it_waits(log), HasSubstr("n0 has lost entries"));
 
-    log.simulator.run(log.client->trust_disks());
+    log.trust_disks();
     EXPECT_EQ(log.contents().size(), 1U);
     auto verify = [&] { log.simulator.run(log.client->verify(seen, log.after(1s))); };
     EXPECT_THAT(failure_of(verify).what(), HasSubstr("lacks it"));
@@ -222,7 +222,9 @@ TEST(Recovery, OneDeadAndOneRebootedWaitsUntilTheDisksAreTrusted) {
   log.node(1).reboot();
   log.node(1).start();
   EXPECT_THAT(why_it_waits(log), HasSubstr("trust-disks"));
-  EXPECT_EQ(log.simulator.run(log.client->trust_disks()).size(), 2U);
+  EXPECT_THAT(failure_of([&] { log.trust_disks(); }).what(), HasSubstr("add --gone n2"));
+  EXPECT_THAT(why_it_waits(log), HasSubstr("trust-disks"));
+  EXPECT_EQ(log.trust_disks({"n2"}).log.members.size(), 2U);
   EXPECT_EQ(log.contents().size(), 101U);
 }
 
@@ -236,7 +238,7 @@ TEST(Recovery, TrustStillPicksTheBestDiskThatAnswers) {
     start(log, 3);
     EXPECT_THAT(why_it_waits(log), HasSubstr("n1 came back with an empty or damaged disk"));
     EXPECT_THAT(why_it_waits(log), HasSubstr("trust-disks --accept-loss"));
-    log.simulator.run(log.client->trust_disks());
+    log.trust_disks();
     EXPECT_EQ(log.contents().size(), 101U);
   }
 }
@@ -269,7 +271,7 @@ TEST(Recovery, WithNoLogLeftItSaysToRestoreABackup) {
     log.replace_disk(i, {}, /*keep_mark=*/true);
   }
   EXPECT_THAT(why_it_waits(log), HasSubstr("restore a backup"));
-  log.simulator.run(log.client->trust_disks());
+  EXPECT_THAT(failure_of([&] { log.trust_disks(); }).what(), HasSubstr("restore a backup"));
   EXPECT_THAT(why_it_waits(log), HasSubstr("restore a backup"));
 }
 

@@ -170,7 +170,10 @@ def test_node_that_returns_after_trust_disks_never_joins_with_its_lost_history(s
     shutil.rmtree(cluster.nodes[1]["dir"])
     with started(cluster, 0), started(cluster, 1):
         wait_until(lambda: "empty or damaged" in cluster.command("status", check=False).stdout)
-        cluster.command("trust-disks", "--accept-loss")
+        away = cluster.nodes[2]["address"]
+        assert f"{away} does not answer, and may" in cluster.command("status", check=False).stdout
+        assert away in cluster.command("trust-disks", "--accept-loss", check=False).stderr
+        cluster.command("trust-disks", "--accept-loss", "--gone", away)
         table = cluster.connect().table("t")
         for i in range(200, 400):
             table.write(rows(i, 1))

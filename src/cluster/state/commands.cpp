@@ -36,6 +36,7 @@ Command decode_named(std::string_view name, std::string_view fields) {
     if constexpr (requires { Candidate::kFirstFormat; }) first_format = Candidate::kFirstFormat;
     const std::optional<uint32_t> format = format_of(name, Candidate::kName, first_format);
     if (!format) return decode_named<kIndex + 1>(name, fields);
+    if (*format > kFieldsFormat) note_protocol_in_force(*format + 1);
     try {
       return decode<Candidate>(fields, *format);
     } catch (const Error& error) {

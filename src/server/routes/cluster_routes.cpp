@@ -40,11 +40,14 @@ Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down, bool 
   return nodes;
 }
 
-Json describe_log(const std::vector<LogStatus>& members) {
-  Json log = {
-      {"leader", nullptr}, {"voters", Json::array()}, {"members", Json::array()}, {"waiting", ""}};
+Json describe_log(const LogSurvey& survey) {
+  Json log = {{"leader", nullptr},
+              {"voters", Json::array()},
+              {"members", Json::array()},
+              {"silent", survey.silent},
+              {"waiting", ""}};
   const LogStatus* leader = nullptr;
-  for (const LogStatus& member : members) {
+  for (const LogStatus& member : survey.members) {
     if (member.leader == member.address && (leader == nullptr || member.term > leader->term))
       leader = &member;
     if (!member.waiting.empty()) log["waiting"] = member.waiting;
@@ -156,10 +159,10 @@ Task<HttpResponse> status(ApiCall& call) {
     co_await until(deadline, store.view().reach(newest->epoch));
   }
   const bool serving = newest && store.view().epoch() >= newest->epoch;
-  const std::vector<LogStatus> members = co_await store.log().survey();
+  const LogSurvey survey = co_await store.log().survey();
   // The log works, and not on this node alone, so the others may well serve without it.
   const bool cannot_tell =
-      newest && !serving && std::ranges::any_of(members, [&](const LogStatus& member) {
+      newest && !serving && std::ranges::any_of(survey.members, [&](const LogStatus& member) {
         return member.address != call.context.env.address();
       });
   Json short_ranges;
@@ -180,7 +183,7 @@ Task<HttpResponse> status(ApiCall& call) {
                          {"trim_epoch", view.trim().value},
                          {"oldest_snapshot", view.retention().value},
                          {"protocol", view.layout().protocol()},
-                         {"log", describe_log(members)},
+                         {"log", describe_log(survey)},
                          {"nodes", describe_nodes(view, down, call.is_admin())},
                          {"wanted_voters", wanted_voters(view.layout(), can_store)},
                          {"copies", view.layout().copies()},
@@ -298,7 +301,17 @@ Task<HttpResponse> finish_upgrade(ApiCall& call) {
 }
 
 Task<HttpResponse> trust_disks(ApiCall& call) {
-  co_return json_response(describe_log(co_await call.context.store.log().trust_disks()));
+  std::optional<std::vector<Address>> gone;
+  if (!call.request.body.empty()) gone = call.json_body({"gone"}).texts("gone");
+  const TrustedLog trusted = co_await call.context.store.log().trust_disks(
+      gone.value_or(std::vector<Address>()), call.deadline());
+  Json json = describe_log(trusted.log);
+  if (!trusted.source.empty()) {
+    json["went_on_from"] = {{"address", trusted.source},
+                            {"epoch", trusted.kept.value},
+                            {"last_known_epoch", std::max(trusted.kept, trusted.committed).value}};
+  }
+  co_return json_response(json);
 }
 
 }  // namespace chunkwise::routes
