@@ -2,8 +2,11 @@
 
 #define Py_BUILD_CORE
 #include <internal/pycore_frame.h>
+#include <opcode.h>
 
 #include "base/error.h"
+#include "cpython/objects.h"
+#include "frontend/remote/attributes.h"
 
 namespace chunkwise {
 namespace {
@@ -103,8 +106,10 @@ py::object Place::get() const {
       return py::reinterpret_borrow<py::object>(PyCell_GET(holder_.ptr()));
     case Form::kEntry:
       return py::reinterpret_borrow<py::object>(PyDict_GetItemString(holder_.ptr(), name_.c_str()));
-    case Form::kAttribute:
+    case Form::kAttribute: {
+      const UnguardedReads own;
       return py::getattr(holder_, name_.c_str(), py::handle());
+    }
     case Form::kCounter:
       return py::int_(as_count(holder_).next);
     case Form::kFixed:
@@ -152,6 +157,27 @@ py::object running_frame() {
 py::object caller_of(py::handle frame) {
   return py::reinterpret_steal<py::object>(
       reinterpret_cast<PyObject*>(PyFrame_GetBack(reinterpret_cast<PyFrameObject*>(frame.ptr()))));
+}
+
+bool is_reading_attribute(py::handle frame, py::handle name) {
+  PyCodeObject* const code = code_of(data_of_frame(frame));
+  // CPython keeps this copy, which has no specialised instructions.
+  const py::object plain = checked(PyCode_GetCode(code));
+  const auto* const bytes = reinterpret_cast<const uint8_t*>(PyBytes_AS_STRING(plain.ptr()));
+  const int at = PyFrame_GetLasti(reinterpret_cast<PyFrameObject*>(frame.ptr()));
+  if (at < 0) return false;
+  Py_ssize_t index = bytes[at + 1];
+  for (int before = at - 2, shift = 8; before >= 0 && bytes[before] == EXTENDED_ARG;
+       before -= 2, shift += 8) {
+    index |= Py_ssize_t{bytes[before + 1]} << shift;
+  }
+#if PY_VERSION_HEX >= 0x030C0000
+  index >>= 1;  // Its last bit asks for a method.
+  const bool reads = bytes[at] == LOAD_ATTR;
+#else
+  const bool reads = bytes[at] == LOAD_ATTR || bytes[at] == LOAD_METHOD;
+#endif
+  return reads && name.is(py::handle(PyTuple_GET_ITEM(code->co_names, index)));
 }
 
 bool is_called_directly(py::handle frame) {

@@ -79,6 +79,9 @@ bool is_frame_of(py::handle generator, py::handle frame);
 py::object running_frame();
 py::object caller_of(py::handle frame);
 
+// Whether the frame's own bytecode is reading the attribute of this name, by a dot.
+bool is_reading_attribute(py::handle frame, py::handle name);
+
 // Whether its caller's bytecode called the frame's function, with no C code between them. CPython
 // makes some such calls through C too.
 bool is_called_directly(py::handle frame);

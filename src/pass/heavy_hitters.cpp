@@ -35,6 +35,10 @@ std::optional<Plan> total_heavy_hitters(const Plan& plan, const HeavyHitters& he
   auto parted = part_sums(plan, heavy.sums, Value::of_items(Kind::kSet, heavy.keys));
   if (!parted) return std::nullopt;
   HeavySums& parts = *parted;
+  // The totals start from zero, whatever the variables have.
+  for (Sink& sink : parts.totals.program.sinks) {
+    sink.peek.reset();
+  }
   PassStage stage(std::move(parts.totals), table, nullptr, std::move(variables), context);
   try {
     stage.prepare(keys);

@@ -9,6 +9,7 @@
 #include "cpython/decimal_context.h"
 #include "cpython/objects.h"
 #include "frontend/client.h"
+#include "frontend/remote/holders.h"
 #include "pass/displaced.h"
 #include "pass/warnings.h"
 
@@ -61,6 +62,17 @@ void check_sizes_before_hot_keys(const Program& program, std::span<const SinkOpt
     fuse(program, options, copies);
     return;
   }
+}
+
+// A lookup in one may fetch entries, or fill it in the middle of the pass that replaces it.
+bool may_read_stand_in(const Function& function, const Interpreter& interpreter) {
+  bool may = false;
+  for_each_instruction(function.body, [&](const Instruction& step) {
+    const py::handle value =
+        step.op == Op::kLoad ? interpreter.variables()[step.index] : py::object();
+    may |= value && has_stand_in(value);
+  });
+  return may;
 }
 
 bool rounds_to_floor() {
@@ -120,7 +132,7 @@ uint64_t Rounds::limit_of(const Sink& sink) {
 
 double Rounds::peek(SinkIndex sink, std::span<const Value> keys) {
   const auto function = program_.sinks[sink].peek;
-  if (!function) return 0;
+  if (!function || may_read_stand_in(program_.functions[*function], interpreter_)) return 0;
   std::vector<py::object> arguments;
   for (const Value& key : keys) {
     arguments.push_back(to_python(key, definitions_));

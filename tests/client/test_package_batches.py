@@ -287,6 +287,8 @@ def test_columns_are_replaced_and_dicts_updated_in_pieces(notebook, use):
         ("t.n or None", "np.array(xs).tolist()", False),
         ("t.n or 0.5", "np.median(xs)", False),
         ("t.name", "np.sort(xs)", False),
+        ("t.x", "np.array(xs, copy=False)", False),
+        ("t.x", "np.std(xs, ddof=1), np.histogram(xs, bins=3, range=(0, 9))", True),
         ("t.n * 100", "np.array(xs, 'int16'), np.array(xs, dtype=str)", False),
     ],
 )

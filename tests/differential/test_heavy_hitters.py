@@ -1,5 +1,6 @@
 """Sums at regrouped keys, a few of which have most of the addends."""
 
+import harness
 import pytest
 import random_heavy_hitters
 from seeds import outcomes_of
@@ -36,6 +37,27 @@ def test_a_total_of_zero_never_stands_for_its_addends():
     source = JOB % ("-0.0", "-abs(t.x) * 0")
     outcomes = {random_heavy_hitters.check(source, seed) for seed in range(8)}
     assert outcomes - {"none"} == {"given up"}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_second_sweep_does_not_look_its_heavy_hitters_up(seed):
+    source = """
+from collections import defaultdict
+def job(txns):
+    d = defaultdict(float)
+    for t in txns:
+        d[t.seq if t.seq % 2 else t.seq % 4] += t.x
+    for t in txns:
+        d[t.seq if t.seq % 2 else t.seq % 4] -= t.x * 0.029
+    return d
+"""
+
+    def fetches():
+        return harness.split("def job(txns): pass").probes.get("frontend.stand_in_fetch")
+
+    before = fetches()
+    random_heavy_hitters.check(source, seed)
+    assert fetches() == before
 
 
 def test_random_jobs_give_cpythons_answer():

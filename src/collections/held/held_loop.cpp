@@ -37,6 +37,13 @@ bool holds_records(const HeldRemote& remote) {
   return has_shape(remote.key_type(), is_record) || has_shape(remote.value_type(), is_record);
 }
 
+// For the end of a pass, whose result takes the place of the entries that it began with.
+StandIn& still_held(py::handle stand_in) {
+  StandIn& state = NativeType<StandIn>::of(stand_in.ptr());
+  if (!state.remote()) give_up_holding(state.name(), "it is used whole during a pass over it");
+  return state;
+}
+
 // None if it is not plain data.
 std::optional<std::vector<const void*>> mutables_in(py::handle object, Definitions& definitions) {
   std::vector<const void*> mutables;
@@ -280,7 +287,7 @@ Holding HeldLoop::holding() const {
 
 void HeldLoop::commit(const PassResult& result) {
   if (result.stop && source_ != nullptr && (source_->write_back || origins_.back().changed)) {
-    give_up_holding(StandIn::of(source_->owner)->name(), "a loop that changes it was left early");
+    give_up_holding(still_held(source_->owner).name(), "a loop that changes it was left early");
   }
   const Holding before = holding();
   std::map<VariableIndex, Kinship> kin;
@@ -294,7 +301,7 @@ void HeldLoop::commit(const PassResult& result) {
       continue;
     }
     if (index == queue_) {
-      const std::string& name = StandIn::of(source_->owner)->name();
+      const std::string& name = still_held(source_->owner).name();
       CW_CHECK(left.whole());  // The loop only appends to it.
       source_->own->held_appends = HeldRemote::make(context_, left.whole(), name, kin[index]);
       continue;
@@ -309,7 +316,7 @@ void HeldLoop::commit(const PassResult& result) {
 
 StandIn& HeldLoop::install(VariableIndex variable, const HeldCollection::Ptr& held, bool was_held,
                            const Kinship& kin) {
-  StandIn* const changed = was_held ? StandIn::of(loop_.stand_ins.at(variable)) : nullptr;
+  StandIn* const changed = was_held ? &still_held(loop_.stand_ins.at(variable)) : nullptr;
   const std::string name = was_held ? changed->name() : loop_.spots.at(variable).name();
   const HeldRemote::Ptr remote = HeldRemote::make(context_, held, name, kin);
   note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
@@ -367,7 +374,7 @@ void HeldLoop::commit_elements(Origin& origin, const PassResult& result,
   if (!family.is_intact(0)) family.give_up();
   if (origin.changed) {
     family.outdate();
-    family = Kinship(StandIn::of(origin.stand_in)->name(), context_.records);
+    family = Kinship(still_held(origin.stand_in).name(), context_.records);
   }
   if (origin.variable) kin[*origin.variable].add(family);
   const Kinship::Outlet outlet = Kinship::new_outlet();
@@ -387,7 +394,7 @@ void HeldLoop::lend_new_objects(Kinship& kin, VariableIndex receiver, Kinship::O
 
 void HeldLoop::write_back(const PassResult& result, const Kinship& kin) {
   CW_PROBE("driver.held_written_back");
-  StandIn& owner = *StandIn::of(source_->owner);
+  StandIn& owner = still_held(source_->owner);
   const VariableIndex index = *loop_.new_entries;
   const py::handle original = owner.original();
   if (const auto left = result.held.find(index); left != result.held.end()) {

@@ -11,6 +11,7 @@
 #include "frontend/demands/spread.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/remote/attributes.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/uses/liveness.h"
 #include "plan/write/solo.h"
@@ -190,6 +191,7 @@ bool run_solo(const StreamContext& context, const Nest& nest, const RestOfLoop& 
               uint64_t turns) {
   TableRun& run = current_run();
   if (!may_run_whole(nest) || run.never_solo.contains(nest.front().loop)) return false;
+  const UnguardedReads own;
   try {
     auto lowered = lower_rest(nest, context.source, context.records, rest);
     if (const auto* failure = std::get_if<NotLowered>(&lowered)) throw Declined{failure->reason};

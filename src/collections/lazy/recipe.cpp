@@ -7,6 +7,7 @@
 #include "collections/plan_cache.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/memory_alarm.h"
+#include "frontend/remote/attributes.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "pass/pass_clock.h"
@@ -80,6 +81,7 @@ std::optional<PassResult> Recipe::run_with(const LoweredLoop& form, const KeySet
                                            Holding holding) {
   holding.must_finish = true;
   const Scoped looking(splitter_is_looking, true);
+  const UnguardedReads own;
   require_fresh();
   if (&form == &loop() && !plan_) plan_ = cached_plan(form);
   const std::shared_ptr<const Plan> plan = &form == &loop() ? plan_ : cached_plan(form);
@@ -206,6 +208,7 @@ void Recipe::note(const LazyResult& result, std::string text) const {
 }
 
 void Recipe::require_fresh() {
+  const UnguardedReads own;
   if (is_used_up_ || library_is_patched()) give_up();
   for (Recipe* each = this; each != nullptr; each = each->parts_.source.get()) {
     if (!each->code_.unchanged()) give_up();

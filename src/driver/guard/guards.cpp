@@ -29,7 +29,6 @@
 #include "driver/support.h"
 #include "frontend/client.h"
 #include "frontend/interrupt.h"
-#include "frontend/remote/hooks.h"
 #include "frontend/source/rare_features.h"
 #include "frontend/text_of.h"
 
@@ -357,7 +356,6 @@ void install_guards() {
   guard_environment();
   guard_missing_modules();
   guard_locks();
-  let_pprint_take_stand_ins();
   install_source_lines();
   install_tripwires();
   watch_dict_iterators();

@@ -10,6 +10,7 @@
 #include "frontend/hooks/nest_review.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/inputs.h"
+#include "frontend/remote/attributes.h"
 #include "frontend/remote/later_uses.h"
 #include "frontend/scoped.h"
 #include "program/sort_key.h"
@@ -216,7 +217,8 @@ class LazySort final : public Remote, public std::enable_shared_from_this<LazySo
   }
 
   py::object as_in_its_turn(const std::function<py::object()>& work) const {
-    if (unsorted_.inputs && !unsorted_.inputs->unchanged()) give_up_model(kLazySorts);
+    if (const UnguardedReads own; unsorted_.inputs && !unsorted_.inputs->unchanged())
+      give_up_model(kLazySorts);
     try {
       return work();
     } catch (const py::error_already_set& error) {
@@ -394,6 +396,7 @@ py::object sort_lazily(py::handle held, const SortOptions& options, const std::s
   Models::get().helper("take_keys")(
       iterator_over(std::make_unique<Rehearsal>(view, unsorted.inputs)), options.key);
   if (!unsorted.inputs) return {};
+  const UnguardedReads own;
   unsorted.inputs->add(options.key);
   unsorted.has_mutables = entries->item_type()->may_change &&
                           (PyList_Check(empty.ptr()) || view.part != EntryPart::kKeys);

@@ -239,11 +239,10 @@ class HookedCall {
     const std::string result = held_as_.is_none() ? "a list" : held_as_.cast<std::string>();
     py::list arguments = arguments_.attr("copy")();
     arguments[0] = py::handle(without_shell(source.ptr()));
-    const py::object value = faithfully(name_ != Operation::kSorted, [&] {
+    return faithfully(name_ != Operation::kSorted, [&] {
       return call_in_cluster(find(name_, receiver_ ? 1 : 0) != nullptr ? name_ : "", function_,
                              arguments, keywords_, result);
     });
-    return value && held_as_.is_none() ? real_object(value, "a use that needs all of it") : value;
   }
 
   void fill_what_no_model_reads() {
@@ -436,8 +435,10 @@ PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count,
   });
 }
 
+// The flow has not followed its result, which is therefore real.
 PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
-  return call_hooked(Py_None, all, count, names);
+  const auto result = py::reinterpret_steal<py::object>(call_hooked(Py_None, all, count, names));
+  return result ? real_object(result, "a use that needs all of it").release().ptr() : nullptr;
 }
 
 // `function(*items)`. If `width` is not zero, the result is unpacked to that many targets.
@@ -467,7 +468,7 @@ PyObject* hook_hold(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count
 py::object call_with_models(py::handle function, std::span<PyObject* const> arguments) {
   std::vector<PyObject*> all = {Py_None, function.ptr()};
   all.insert(all.end(), arguments.begin(), arguments.end());
-  return checked(call_hooked(Py_None, all.data(), std::ssize(all), nullptr));
+  return checked(hook_call(nullptr, all.data(), std::ssize(all), nullptr));
 }
 
 py::dict hooked_builtins() {

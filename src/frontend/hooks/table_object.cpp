@@ -17,6 +17,7 @@
 #include "frontend/hooks/texts.h"
 #include "frontend/hooks/wrappers.h"
 #include "frontend/place.h"
+#include "frontend/remote/attributes.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/lazy_entries.h"
 #include "frontend/remote/stand_in.h"
@@ -36,6 +37,7 @@ std::unique_ptr<TableRun>& the_run() {
 PyObject* next_record(PyObject* self) {
   return for_python([&] {
     const Scoped looking(splitter_is_looking, true);
+    const UnguardedReads own;
     const auto& [stream, check] = NativeType<TableIterator>::of(self);
     if (check) check();
     py::object record = stream ? stream->next(Asker(self)) : py::object();

@@ -5,8 +5,15 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/place.h"
+#include "frontend/scoped.h"
 
 namespace chunkwise {
+namespace {
+
+const PyObject* opening_frame = nullptr;
+
+}  // namespace
 
 py::object opened_if_own(py::handle iterable) {
   constexpr const char* kOwnIterators = "<own iterators>";
@@ -20,10 +27,15 @@ py::object opened_if_own(py::handle iterable) {
       !why_not_plain(py::type::handle_of(iterable), current_run().source).empty()) {
     return py::reinterpret_borrow<py::object>(iterable);
   }
+  const Scoped<const PyObject*> opening(opening_frame, running_frame().ptr());
   py::object iterator = py::iter(iterable);
   // It will be asked for an iterator once more.
   if (is_job_class(py::type::handle_of(iterator))) give_up_model(kOwnIterators);
   return iterator;
+}
+
+bool is_being_opened() {
+  return opening_frame != nullptr && caller_of(running_frame()).ptr() == opening_frame;
 }
 
 bool only_iterates(py::handle function, py::handle argument, size_t before) {

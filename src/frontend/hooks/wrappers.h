@@ -12,6 +12,9 @@ bool wraps_table(pybind11::handle object);
 // For what is about to be iterated: the iterator of such an object, and anything else as it is.
 pybind11::object opened_if_own(pybind11::handle iterable);
 
+// Whether the running function is the `__iter__` that opened_if_own is calling.
+bool is_being_opened();
+
 // Whether all that the function does with its last argument, which has that many `before` it,
 // is to go through it once, from now.
 bool only_iterates(pybind11::handle function, pybind11::handle argument, size_t before);

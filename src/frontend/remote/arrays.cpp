@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/error.h"
 #include "base/probe.h"
 #include "base/text.h"
 #include "cpython/nans.h"
@@ -24,10 +25,15 @@ bool takes_array(py::handle function, size_t positional, PyObject* names) {
   const py::object title = py::getattr(function, "__name__", py::none());
   const std::string name = PyUnicode_Check(title.ptr()) ? text_of(title) : "";
   const py::handle home = loaded(name == "Series" ? "pandas" : "numpy");
-  // A list's items would be converted to another type one by one, with other errors.
-  const bool may_convert = positional > (name.ends_with("array") ? 1 : 2) ||
-                           (names != nullptr && py::handle(names).contains("dtype"));
-  return may_take_array(name) && !may_convert && home &&
+  // Others may tell an array from a list, as `dtype` and `copy` do.
+  const auto is_indifferent = [](py::handle keyword) {
+    return among(text_of(keyword),
+                 {"axis", "bins", "ddof", "density", "index", "keepdims", "kind", "method", "name",
+                  "q", "range", "return_counts", "return_index", "return_inverse", "weights"});
+  };
+  const auto keywords = names != nullptr ? py::reinterpret_borrow<py::tuple>(names) : py::tuple();
+  return may_take_array(name) && positional <= (name.ends_with("array") ? 1 : 2) &&
+         std::all_of(keywords.begin(), keywords.end(), is_indifferent) && home &&
          py::getattr(home, title, py::none()).is(function);
 }
 
@@ -57,13 +63,17 @@ py::object array_for(py::handle function, std::span<PyObject* const> arguments, 
   const py::object array = loaded("numpy").attr("empty")(*list->size(), dtype);
   const py::buffer_info buffer = py::buffer(array).request(true);
   auto* next = static_cast<char*>(buffer.ptr);
+  uint64_t left = *list->size();
   list->read_column([&](const ColumnView& column, size_t rows) {
+    CW_CHECK(rows <= left);
+    left -= rows;
     const std::span floats(static_cast<const double*>(column.values),
                            type == ColumnType::kFloat ? rows : 0);
     if (std::ranges::any_of(floats, [](double each) { return std::isnan(each); }))
       note_copied_nan();
     next = static_cast<char*>(mempcpy(next, column.values, rows * buffer.itemsize));
   });
+  CW_CHECK(left == 0);
   note_collection(name, "is brought to the driver as an array");
   return array;
 }

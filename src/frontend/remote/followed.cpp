@@ -6,6 +6,7 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
+#include "frontend/remote/attributes.h"
 #include "frontend/text_of.h"
 #include "frontend/uses/known_names.h"
 
@@ -54,6 +55,28 @@ bool has_only_fields(py::handle type) {
   return true;
 }
 
+// Whether a call of the class runs only what `dataclass` or `namedtuple` wrote for these fields.
+bool has_generated_constructor(py::handle type, bool is_tuple,
+                               std::span<const FieldOfClass> fields) {
+  const PyTypeObject* const raw = as_class(type);
+  if (is_tuple ? raw->tp_init != PyBaseObject_Type.tp_init
+               : raw->tp_new != PyBaseObject_Type.tp_new)
+    return false;
+  const py::object constructor = type.attr(is_tuple ? "__new__" : "__init__");
+  if (!PyFunction_Check(constructor.ptr())) return false;
+  const py::handle code = PyFunction_GET_CODE(constructor.ptr());
+  const py::tuple names = code.attr("co_varnames");
+  size_t next = 1;
+  const auto is_parameter = [&](const FieldOfClass& field) {
+    if (!field.by_position) return !field.by_name || names.contains(field.name);
+    return next < names.size() && text_of(names[next++]) == field.name;
+  };
+  return text_of(code.attr("co_filename")) == "<string>" &&
+         text_of(code.attr("co_qualname")) ==
+             (is_tuple ? "<lambda>" : "__create_fn__.<locals>.__init__") &&
+         std::ranges::all_of(fields, is_parameter);
+}
+
 // Whether its generated constructor only stores each argument where the flow took it to.
 bool only_stores_fields(py::handle type, const Node& call) {
   const JobSource& source = current_run().source;
@@ -65,9 +88,10 @@ bool only_stores_fields(py::handle type, const Node& call) {
   const auto is_stored = [&](const FieldOfClass& field, const std::string& name) {
     return field.name == name && (field.by_position || call.child("args") == nullptr);
   };
-  return std::ranges::equal(fields_of(type), source.flow().callees().fields_of(*guess),
-                            is_stored) &&
-         (!is_tuple || has_only_fields(type));
+  const std::vector<FieldOfClass> fields = fields_of(type);
+  return std::ranges::equal(fields, source.flow().callees().fields_of(*guess), is_stored) &&
+         has_generated_constructor(type, is_tuple, fields) &&
+         (is_tuple ? has_only_fields(type) : guard_attributes(type));
 }
 
 // Among the calls and attributes that the flow followed a result to, the one that is running.
@@ -81,12 +105,17 @@ const Node* running_among(Nodes callers, py::handle frame) {
   return home != nullptr && found != callers.end() ? *found : nullptr;
 }
 
+bool runs_cached_property(py::handle frame) {
+  static const py::handle getter =
+      for_ever(library_object("functools.cached_property").attr("__get__").attr("__code__"));
+  return frame && getter.is(checked(reinterpret_cast<PyObject*>(
+                      PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(frame.ptr())))));
+}
+
 // Whether the frame is about to store a property's value under the function's name, where only the
 // flow's attribute shows it.
 bool is_caching(py::handle frame, const Node& function) {
-  static const py::handle getter =
-      for_ever(library_object("functools.cached_property").attr("__get__").attr("__code__"));
-  if (!getter.is(py::object(frame.attr("f_code")))) return false;
+  if (!runs_cached_property(frame)) return false;
   const auto local = [&](const char* name) { return Place::in_frame(frame, name)->get(); };
   const py::handle type = py::type::handle_of(local("instance"));
   // Its holders are the instance, that frame and this.
@@ -95,7 +124,8 @@ bool is_caching(py::handle frame, const Node& function) {
          why_not_plain(type, current_run().source).empty() &&
          running_among(current_run().source.flow().variables().reads_of(
                            SourceVariable::attribute(function.word("name"))),
-                       caller_of(frame)) != nullptr;
+                       caller_of(frame)) != nullptr &&
+         guard_attributes(type);
 }
 
 }  // namespace
@@ -111,6 +141,16 @@ bool are_arguments_followed(py::handle callee, uint64_t call) {
 bool are_fields_followed(py::handle callee, uint64_t call) {
   return as_class(callee) != nullptr &&
          only_stores_fields(callee, current_run().source.flow().node_numbered(call));
+}
+
+bool is_read_followed(py::handle name) {
+  const py::object frame = running_frame();
+  return frame && is_reading_attribute(frame, name) &&
+         current_run().source.home_of(frame) != nullptr;
+}
+
+bool is_cached_property_running() {
+  return runs_cached_property(running_frame());
 }
 
 // C code between the two frames, such as a cache or `map`, could keep the result or look into it.

@@ -5,15 +5,15 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
-#include "cpython/record_dicts.h"
 #include "frontend/demands/algebra.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/hooks/wrappers.h"
 #include "frontend/place.h"
 #include "frontend/remote/arrays.h"
+#include "frontend/remote/attributes.h"
 #include "frontend/remote/followed.h"
 #include "frontend/remote/holders.h"
 #include "frontend/remote/operators.h"
-#include "frontend/remote/spot.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -45,6 +45,10 @@ PyObject* hook_kind(PyObject* module, PyObject* object) {
   return Py_NewRef(NativeType<StandIn>::of(object).original().ptr());
 }
 
+bool lets_attribute_hold(py::handle owner, const std::string& name) {
+  return may_have_stand_in(owner, name) && guard_attributes(py::type::handle_of(owner));
+}
+
 // `place` is the container, its owner or None, and its name. Returns what to put in it.
 py::object value_to_keep(std::span<PyObject* const, 3> place, bool appends, py::handle value) {
   fill_unless_small(place[0], 1);
@@ -58,7 +62,7 @@ py::object value_to_keep(std::span<PyObject* const, 3> place, bool appends, py::
   // The flow has followed the value to that variable, and not to others that have the container.
   const bool is_followed =
       is_small && (place[1] == Py_None ? is_sole(Place::in_frame(running_frame(), name))
-                                       : may_have_stand_in(place[1], name) &&
+                                       : lets_attribute_hold(place[1], name) &&
                                              is_sole(Place::attribute(place[1], name)));
   return is_followed ? py::reinterpret_borrow<py::object>(value)
                      : real_throughout(value, "a place in another container");
@@ -94,18 +98,8 @@ PyObject* hook_append(PyObject* /*module*/, PyObject* const* arguments, Py_ssize
   });
 }
 
-PyObject* hook_opened(PyObject* /*module*/, PyObject* object) {
-  return for_python([&] {
-    fill_attributes(object, "a look at all of its object's attributes");
-    return py::reinterpret_borrow<py::object>(object);
-  });
-}
-
-PyObject* hook_exposed(PyObject* /*module*/, PyObject* object) {
-  return for_python([&] {
-    fill_all_within(object, "a copy of its object");
-    return py::reinterpret_borrow<py::object>(object);
-  });
+PyObject* hook_looped(PyObject* module, PyObject* object) {
+  return is_stand_in(object) && !is_being_opened() ? hook_real(module, object) : Py_NewRef(object);
 }
 
 // The flow has followed a function's result only to some calls, and to the job's end.
@@ -166,7 +160,7 @@ struct Owner {
   static int assign(PyObject* self, PyObject* name, PyObject* value) {
     const py::handle object = NativeType<Owner>::of(self).object;
     auto given = py::reinterpret_borrow<py::object>(value);
-    if (has_stand_in(given) && !may_have_stand_in(object, text_of(name)))
+    if (has_stand_in(given) && !lets_attribute_hold(object, text_of(name)))
       given = real_throughout(given, "an attribute that other code may read");
     return PyObject_SetAttr(object.ptr(), name, given.ptr());
   }
@@ -219,10 +213,6 @@ PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssiz
 
 }  // namespace
 
-void let_pprint_take_stand_ins() {
-  replace_for_pprint([](py::handle value) { return real_throughout(value, "its text"); });
-}
-
 void add_stand_in_hooks(const py::dict& builtins) {
   static std::array hooks = {method<hook_real>("<real>", METH_O),
                              method<hook_within>("<within>", METH_FASTCALL),
@@ -231,8 +221,7 @@ void add_stand_in_hooks(const py::dict& builtins) {
                              method<hook_store>("<store>", METH_FASTCALL),
                              method<hook_appendable>("<appendable>", METH_O),
                              method<hook_append>("<append>", METH_FASTCALL),
-                             method<hook_opened>("<opened>", METH_O),
-                             method<hook_exposed>("<exposed>", METH_O),
+                             method<hook_looped>("<looped>", METH_O),
                              method<hook_result>("<result>", METH_O),
                              method<hook_callee>("<callee>", METH_FASTCALL),
                              method<hook_groups>("<groups>", METH_O),

@@ -9,9 +9,8 @@
 //   <kind>(x)             an object of the type that x stands for
 //   <result>(x)           x, behind <real> if it is returned to a call that was not followed
 //   <callee>(f, call)     f if the call's arguments were followed into it; else f behind <real>
-//   <opened>(o)           o, with its attributes filled, for `vars` and the like
-//   <exposed>(o)          o, with all that it reaches filled, for `asdict` and the like
-//   <owner>(o).a = x      o.a = x, behind <real> unless only followed code can read o.a
+//   <looped>(x)           x in `return iter(x)`, behind <real> unless only a loop gets the iterator
+//   <owner>(o).a = x      o.a = x, behind <real> unless the attribute is guarded (attributes.h)
 //   <groups>(d.items())   for a dict of groups, its view with the stand-ins left in
 //   <operate>(op, a, b)   a op b, or what `a op= b` assigns to the variable a
 //   <slice>(x, a:b)       x[a:b], which only here may be a stand-in
@@ -20,9 +19,6 @@
 #include <pybind11/pybind11.h>
 
 namespace chunkwise {
-
-// It meets them in a dataclass's fields. Call it once.
-void let_pprint_take_stand_ins();
 
 void add_stand_in_hooks(const pybind11::dict& builtins);
 

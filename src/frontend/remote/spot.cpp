@@ -4,8 +4,8 @@
 
 #include "cpython/convert.h"
 #include "cpython/objects.h"
-#include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/remote/attributes.h"
 #include "frontend/remote/holders.h"
 #include "frontend/remote/stand_in.h"
 
@@ -97,12 +97,6 @@ Uses uses_of_result() {
 
 }  // namespace
 
-bool may_have_stand_in(py::handle owner, const std::string& attribute) {
-  const py::handle type = py::type::handle_of(owner);
-  return is_job_class(type) && why_not_plain(type, current_run().source).empty() &&
-         takes_attribute(type, attribute) && !shares_attributes(owner);
-}
-
 std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::string& name) {
   const TableRun& run = current_run();
   const py::object object = place.get();
@@ -149,6 +143,7 @@ py::object StandInSpot::install_groups() const {
 
 py::object StandInSpot::put(py::object stand_in) const {
   for (const Place& holder : holders_) {
+    CW_CHECK(!holder.owner() || guard_attributes(py::type::handle_of(holder.owner())));
     holder.set(stand_in);
   }
   return stand_in;

@@ -12,10 +12,6 @@
 
 namespace chunkwise {
 
-// Whether only code that the flow follows can read this attribute. The methods of a library class,
-// such as UserDict, are not followed.
-bool may_have_stand_in(py::handle owner, const std::string& attribute);
-
 class StandInSpot {
  public:
   // For the dict, Counter, defaultdict, set, list or stand-in at `place`. None if it has a holder

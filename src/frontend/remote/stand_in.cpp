@@ -12,6 +12,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lower.h"
 #include "frontend/memory_alarm.h"
+#include "frontend/remote/attributes.h"
 
 namespace chunkwise {
 namespace {
@@ -183,6 +184,7 @@ void StandIn::require_all_keys() const {
 }
 
 void StandIn::require_same_defaults() const {
+  const UnguardedReads own;
   if (has_same_defaults_ && !has_same_defaults_()) give_up_model(kUnseenKeys);
 }
 

@@ -177,20 +177,7 @@ auto method_table(std::index_sequence<kIndexes...> /*indexes*/) {
       method<listed_method<kIndexes>>(kMethods[kIndexes], METH_FASTCALL | METH_KEYWORDS)...};
 }
 
-// pickle and copy meet a stand-in in an attribute. This makes it the same object as the real one.
-PyObject* reduce(PyObject* self, PyObject* /*protocol*/) {
-  return for_python([&] {
-    const py::tuple holder = py::make_tuple(real_object(self, "a copy of its holder"));
-    return py::make_tuple(library_object("operator.getitem"), py::make_tuple(holder, 0));
-  });
-}
-
-PyMethodDef reducer = method<reduce>("__reduce_ex__", METH_O);
-
 PyObject* attribute(PyObject* self, PyObject* name) {
-  if (PyUnicode_CompareWithASCIIString(name, reducer.ml_name) == 0) {
-    return PyCFunction_New(&reducer, self);
-  }
   static auto methods = method_table(std::make_index_sequence<kMethods.size()>());
   return for_python([&] {
     if (state(self).is_filled()) return py::getattr(state(self).original(), name);
@@ -242,8 +229,8 @@ Py_hash_t hash(PyObject* self) {
   return PyObject_Hash(real_object(self, "its hash").ptr());
 }
 
-// An instance with a stand-in for an attribute may be compared, printed or copied by library code,
-// and an augmented assignment has no room for a hook.
+// An augmented assignment has no room for a hook, and a model may compare, hash or print what it is
+// given.
 std::vector<PyType_Slot> with_common_slots(std::vector<PyType_Slot> slots) {
   static std::array<PyMethodDef, 2> methods = {method<format>("__format__", METH_O)};
   slots.push_back({Py_tp_methods, methods.data()});
@@ -299,8 +286,6 @@ int set_item_of_view(PyObject* self, PyObject* index, PyObject* value) {
 }
 
 PyObject* attribute_of_view(PyObject* self, PyObject* name) {
-  if (PyUnicode_CompareWithASCIIString(name, reducer.ml_name) == 0)
-    return PyCFunction_New(&reducer, self);
   if (PyUnicode_CompareWithASCIIString(name, "__len__") == 0) {
     return PyObject_GenericGetAttr(self, name);
   }

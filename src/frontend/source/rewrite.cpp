@@ -106,11 +106,7 @@ class Rewriter {
     if (has(FlowHook::kWithin)) object = within(object, flow_.depth_within(node));
     if (has(FlowHook::kKind)) object = call("<kind>", object, object);
     if (has(FlowHook::kGroups)) object = call("<groups>", object, object);
-    if (has(FlowHook::kOpened)) {
-      const Node* const opener = node.parent->child("func");
-      const bool is_deep = opener != nullptr && last_name(*opener).starts_with("as");
-      object = call(is_deep ? "<exposed>" : "<opened>", object, object);
-    }
+    if (has(FlowHook::kLooped)) object = call("<looped>", object, object);
     if (has(FlowHook::kResult)) object = call("<result>", object, object);
     if (!has(FlowHook::kCallee)) return object;
     return call("<callee>", object, object,

@@ -104,7 +104,7 @@ CollectionFlow::CollectionFlow(SyntaxTrees trees, const std::vector<std::string>
   for (const auto& [variable, paths] : trace_.variables) {
     if (variable.form == SourceVariable::Form::kAttribute) attributes_.insert(variable.name);
   }
-  for_each_node([&](const Node& node) { hook_unnamed_reads(node); });
+  for_each_node([&](const Node& node) { hook_getattr(node); });
 }
 
 // A later pass over the table, or a walk's rounds, would need all the groups in the driver. Only
@@ -133,16 +133,15 @@ void CollectionFlow::note_grouper(const Node& node) {
   }
 }
 
-void CollectionFlow::hook_unnamed_reads(const Node& node) {
-  if (const Node* object = object_opened_by(node); object != nullptr && !attributes_.empty())
-    trace_.hooks.emplace(object, FlowHook::kOpened);
+// It may read a module's globals, which have no guard.
+void CollectionFlow::hook_getattr(const Node& node) {
   if (node.kind != Syntax::kCall || last_name(node.at("func")) != "getattr") return;
   const Nodes given = node.list("args");
   const bool is_literal =
       given.size() > 1 && given[0]->kind != Syntax::kStarred && given[1]->kind == Syntax::kConstant;
   const auto may_be_read = [&](const auto& entry) {
     const SourceVariable& variable = entry.first;
-    return variable.form >= SourceVariable::Form::kGlobal &&
+    return variable.form == SourceVariable::Form::kGlobal &&
            (!is_literal || variable.name == text_of(given[1]->constant));
   };
   if (std::ranges::any_of(trace_.variables, may_be_read))
@@ -174,8 +173,10 @@ Uses CollectionFlow::uses_of(const SourceVariable& variable) const {
 }
 
 bool CollectionFlow::follows(const Node& call, const Callee& function) const {
-  return std::ranges::count(callees_.of(call), function) > 0 &&
-         !trace_.unfollowed.contains({&call, function});
+  const auto given = trace_.given.find(&call);
+  return given == trace_.given.end() || std::ranges::all_of(given->second, [&](const auto& each) {
+           return each.second.contains(function);
+         });
 }
 
 const Node* CollectionFlow::class_followed(const Node& call, std::string_view name) const {

@@ -19,7 +19,7 @@
 namespace chunkwise {
 
 // What rewrite() puts around an expression, from the inside out; see remote/hooks.h.
-enum class FlowHook : uint8_t { kReal, kWithin, kSmall, kKind, kGroups, kOpened, kResult, kCallee };
+enum class FlowHook : uint8_t { kReal, kWithin, kSmall, kKind, kGroups, kLooped, kResult, kCallee };
 
 // A tuple, list or dict with more items than this is never given a stand-in.
 inline constexpr size_t kSmallContainer = 64;
@@ -71,8 +71,8 @@ struct Trace {
   std::set<std::pair<const Node*, FlowHook>> hooks;
   std::set<const Node*> takers;
   std::set<const Node*> stores;  // The statements that add to a container which may have one.
-  // What a call may run, but must not give a stand-in to.
-  std::set<std::pair<const Node*, Callee>> unfollowed;
+  // By call: each stand-in that is left among its arguments, and what it was followed into.
+  std::map<const Node*, std::map<std::pair<const Node*, Path>, std::set<Callee>>> given;
 };
 
 class CollectionFlow {
@@ -112,7 +112,7 @@ class CollectionFlow {
   friend class Tracer;
 
   void note_grouper(const Node& node);
-  void hook_unnamed_reads(const Node& node);
+  void hook_getattr(const Node& node);
 
   const SyntaxTrees trees_;
   const Names& modelled_;

@@ -13,6 +13,12 @@ const Node* receiver_of(const Node& call, std::string_view method) {
   return fits ? call.at("func").child("value") : nullptr;
 }
 
+const Node* call_given(const Node& value) {
+  const bool is_wrapped = value.parent->type == "keyword" || value.parent->kind == Syntax::kStarred;
+  const Node& given = is_wrapped ? *value.parent : value;
+  return given.parent->kind == Syntax::kCall && given.role != "func" ? given.parent : nullptr;
+}
+
 std::string spelling_of(const Node& node) {
   if (node.kind == Syntax::kAttribute) return "." + node.word("attr");
   return node.kind == Syntax::kName ? node.word("id") : "";
@@ -68,13 +74,18 @@ bool Tracer::note(Use use) {
 }
 
 void Tracer::reach(const Node& value, const Shape& shape) {
+  std::set<Callee> followed;
   if (shape.is_fresh()) {
-    if (fresh_.emplace(&value, shape.path).second) follow(value, shape);
+    if (fresh_.emplace(&value, shape.path).second) follow(value, shape, followed);
     return;
   }
   Marks& known = trace.reached[&value][shape.path];
   if ((known & shape.marks) == shape.marks) return;
-  if (follow(value, {known |= shape.marks, shape.path})) return;
+  if (follow(value, {known |= shape.marks, shape.path}, followed)) {
+    if (const Node* const call = call_given(value))
+      trace.given[call][{&value, shape.path}] = std::move(followed);
+    return;
+  }
   trace.hooks.emplace(&value, shape.path.empty() ? FlowHook::kReal : FlowHook::kWithin);
   note(Use::kWhole);
 }
@@ -99,7 +110,7 @@ void Tracer::mark(const SourceVariable& variable, const Shape& shape) {
   }
 }
 
-bool Tracer::follow(const Node& value, const Shape& shape) {
+bool Tracer::follow(const Node& value, const Shape& shape, std::set<Callee>& followed) {
   const Node& user = *value.parent;
   const Node& statement = user.kind == Syntax::kCall ? *user.parent : user;
   if (const auto store = store_in(statement);
@@ -129,7 +140,8 @@ bool Tracer::follow(const Node& value, const Shape& shape) {
     case Syntax::kReturn:
       return follow_result(value, shape);
     default:
-      if (const auto argument = argument_of(value, shape)) return follow_argument(*argument);
+      if (const auto argument = argument_of(value, shape))
+        return follow_argument(*argument, followed);
       if (shape.is_fresh()) return true;
       return shape.path.empty() ? is_served(value, shape.marks) : follow_container(value, shape);
   }

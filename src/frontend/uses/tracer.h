@@ -11,6 +11,9 @@ namespace chunkwise {
 // The receiver, if the node is a call of this method.
 const Node* receiver_of(const Node& call, std::string_view method);
 
+// The call, if the value is one of its arguments.
+const Node* call_given(const Node& value);
+
 // Of a name, or of an attribute after a dot; else empty.
 std::string spelling_of(const Node& node);
 
@@ -51,14 +54,15 @@ class Tracer {
   // Through names: tracer.cpp.
   void reach(const Node& value, const Shape& shape);
   void mark(const SourceVariable& variable, const Shape& shape);
-  bool follow(const Node& value, const Shape& shape);
+  // `followed` gets the job's functions and classes into which it was followed as an argument.
+  bool follow(const Node& value, const Shape& shape, std::set<Callee>& followed);
   bool bind(const Node& target, const Shape& shape);
   bool bind(const SourceVariable& variable, const Shape& shape);
   bool note(Use use);
 
   // Through calls and small containers: tracer_calls.cpp.
   std::optional<Argument> argument_of(const Node& value, const Shape& shape) const;
-  bool follow_argument(const Argument& argument);
+  bool follow_argument(const Argument& argument, std::set<Callee>& followed);
   bool follow_to_parameter(const Argument& argument, const Callee& function);
   bool follow_to_field(const Argument& argument, const Node& type);
   bool follow_result(const Node& value, const Shape& shape);

@@ -31,12 +31,12 @@ bool may_be_at(const Part& part, const Node& key) {
 
 // None unless the call may be of the job's own code.
 std::optional<Tracer::Argument> Tracer::argument_of(const Node& value, const Shape& shape) const {
+  if (call_given(value) == nullptr) return std::nullopt;
   const bool is_keyword = value.parent->type == "keyword";
   const bool is_starred = value.parent->kind == Syntax::kStarred;
   const Node& given = is_keyword || is_starred ? *value.parent : value;
   const Node& call = *given.parent;
-  if (call.kind != Syntax::kCall || given.role == "func" || job_.callees_.of(call).empty())
-    return std::nullopt;
+  if (job_.callees_.of(call).empty()) return std::nullopt;
   Argument argument{call, position_in(call.list("args"), given), given.word("arg"), shape};
   if (!is_keyword) {
     argument.keyword.clear();
@@ -53,19 +53,17 @@ std::optional<Tracer::Argument> Tracer::argument_of(const Node& value, const Sha
   return argument;
 }
 
-bool Tracer::follow_argument(const Argument& argument) {
+bool Tracer::follow_argument(const Argument& argument, std::set<Callee>& followed) {
   is_proved_ = false;
   if (has_taken_out_ && argument.shape.path.empty()) return *(has_taken_out_ = true);
-  bool is_followed = false;
   for (const Callee& callee : job_.callees_.of(argument.call)) {
     const bool follows = callee.definition->kind == Syntax::kClassDef
                              ? follow_to_field(argument, *callee.definition)
                              : follow_to_parameter(argument, callee);
-    if (!follows && !argument.shape.is_fresh()) trace.unfollowed.emplace(&argument.call, callee);
-    is_followed |= follows;
+    if (follows) followed.insert(callee);
   }
   if (!argument.shape.is_fresh()) trace.hooks.emplace(&argument.call.at("func"), FlowHook::kCallee);
-  return is_followed;
+  return !followed.empty();
 }
 
 bool Tracer::follow_to_parameter(const Argument& argument, const Callee& function) {

@@ -224,9 +224,9 @@ bool Tracer::follow_into_builtin(const Node& value) {
   const Nodes given = call.list("args");
   const std::string& name = call.at("func").word("id");
   if (&value != given[0] || !job_.callees_.is_builtin(call.at("func"))) return false;
-  // Only a loop of some kind gets what `__iter__` returns.
   if (name == "iter" && given.size() == 1 && call.parent->kind == Syntax::kReturn &&
       call.enclosing_scope().word("name") == "__iter__") {
+    trace.hooks.emplace(&value, FlowHook::kLooped);
     return note(Use::kWhole);
   }
   // The job's own classes could look at more than its type.

@@ -16,10 +16,6 @@ bool is_in_pattern(const Node& node) {
   return false;
 }
 
-bool is_opener(std::string_view name) {
-  return among(name, {"vars", "asdict", "astuple", "replace"});
-}
-
 bool is_text(const Node* node) {
   return node->kind == Syntax::kConstant && PyUnicode_Check(node->constant.ptr());
 }
@@ -41,17 +37,6 @@ const Node* home_of(const Node& scope) {
     if (each->kind != Syntax::kClassDef) home = each;
   }
   return home;
-}
-
-const Node* object_opened_by(const Node& node) {
-  if (node.kind == Syntax::kAttribute && node.word("attr") == "__dict__")
-    return node.child("value");
-  const Nodes given = node.list("args");
-  if (node.kind != Syntax::kCall || given.empty() || has_star(given)) return nullptr;
-  const std::string_view name = last_name(node.at("func"));
-  const bool gets_special = name == "getattr" && given.size() > 1 && is_text(given[1]) &&
-                            text_of(given[1]->constant).starts_with("__");
-  return gets_special || (is_opener(name) && given.size() == 1) ? given[0] : nullptr;
 }
 
 SourceVariables::SourceVariables(const SyntaxTrees& trees) {
@@ -104,13 +89,6 @@ void SourceVariables::note_exposure(const Node& node) {
       (!node.word("asname").empty() || node.enclosing_scope().kind != Syntax::kModule)) {
     exposed_.insert(SourceVariable::global(node.word("name")));
   }
-  // A pickle of a stand-in loads as the real collection, but has other bytes.
-  const auto is_pickle = [](std::string_view name) { return among(name, {"pickle", "_pickle"}); };
-  if (is_pickle(node.word("name")) || is_pickle(node.word("module")) ||
-      (is_text(&node) && node.role == "args" && node.parent->at("func").is_name("__import__") &&
-       is_pickle(text_of(node.constant)))) {
-    exposed_forms_.insert(kAttribute);
-  }
   const std::string_view word = word_of(node);
   if (among(word, {"f_locals", "__closure__", "getclosurevars", "getargvalues",
                    "getgeneratorlocals", "_getframe", "currentframe"})) {
@@ -125,16 +103,15 @@ void SourceVariables::note_exposure(const Node& node) {
     }
     return;
   }
-  // The flow hooks these where they are called plainly.
-  const bool is_hooked = call != nullptr && (word == "getattr" || word == "replace" ||
-                                             call->list("args").size() == 1 ||
-                                             (word == "vars" && call->list("args").empty()));
-  const bool spreads = call != nullptr && call->child("args") != nullptr &&
-                       call->at("args").kind == Syntax::kStarred && word != "getattr";
-  if (node.kind == Syntax::kMatchClass ||
-      ((word == "getattr" || is_opener(word)) && (!is_hooked || spreads)) ||
-      among(word, {"attrgetter", "getmembers", "getattr_static", "get_field", "__getattribute__",
-                   "__getstate__", "__reduce__", "__reduce_ex__", "__get__"})) {
+  // The flow hooks `getattr` where it is called plainly.
+  if (node.kind == Syntax::kMatchClass || (word == "getattr" && call == nullptr) ||
+      among(word, {"attrgetter", "getmembers", "get_field"})) {
+    exposed_forms_.insert(kGlobal);
+  }
+  // These read past the guard on attributes, or take it away.
+  if (among(word, {"getattr_static", "__getattribute__", "__getstate__", "__get__"}) ||
+      (node.word("ctx") == "Store" && node.kind == Syntax::kAttribute &&
+       among(node.word("attr"), {"__class__", "__bases__", "__getattr__", "__getattribute__"}))) {
     exposed_forms_.insert({kGlobal, kAttribute});
   }
 }

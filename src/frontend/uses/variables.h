@@ -67,7 +67,4 @@ class SourceVariables {
   std::set<SourceVariable::Form> exposed_forms_;
 };
 
-// If the node shows an object's attributes without naming them, as `vars(x)` does, that object.
-const Node* object_opened_by(const Node& node);
-
 }  // namespace chunkwise
