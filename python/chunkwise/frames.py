@@ -2,11 +2,13 @@
 
 import dataclasses
 import importlib
+import numbers
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from types import SimpleNamespace
 from typing import Any
 
+from .batches import with_frame_index
 from .errors import InvalidInput
 from .records import PackedColumn, unpack_columns
 
@@ -161,32 +163,41 @@ def _columns_of(items: Sequence[Any], name: str) -> list[tuple[Any, Sequence[Any
 def _exact_series(values: Sequence[Any]) -> Any:
     """pandas would make floats of whole numbers beside a None, and round them beside a float."""
     pandas = _library("pandas")
-    series = pandas.Series(values, dtype=None if values else object)
-    if series.dtype.kind not in "fc" or int not in (kinds := set(map(type, values))):
+    series = pandas.Series(values, dtype=None if len(values) else object)
+    if series.dtype.kind not in "fc":
         return series
-    whole = [value for value in values if type(value) is int]
-    if kinds == {int, type(None)} and all(-(2**63) <= value < 2**63 for value in whole):
-        return pandas.Series(values, dtype="Int64")
-    is_exact = kinds - {int, type(None)} and all(float(value) == value for value in whole)
-    return series if is_exact else pandas.Series(values, dtype=object)
+    kinds = set(map(type, values))
+    of_whole = {kind for kind in kinds - {bool} if issubclass(kind, numbers.Integral)}
+    whole = [int(value) for value in values if type(value) in of_whole]
+    if not whole:
+        return series
+    if kinds - of_whole - {type(None)}:
+        is_exact = all(series.dtype.type(value).item() == value for value in whole)
+        return series if is_exact else pandas.Series(values, dtype=object)
+    plain = [value if value is None else int(value) for value in values]
+    fits = all(-(2**63) <= value < 2**63 for value in whole)
+    return pandas.Series(plain, dtype="Int64" if fits else object)
 
 
 def to_pandas(result: Any, columns: Sequence[str] | None = None) -> Any:
-    """A frame with a row for each item of a job's list or set, or each entry of its dict. Tuples,
-    dicts, records and dataclasses are spread over columns, which `columns` may name."""
-    if isinstance(result, Mapping):
+    """A frame with a row for each item of a job's list or set, or each entry of its dict or series.
+    Tuples, dicts, records and dataclasses are spread over columns, which `columns` may name."""
+    pandas = _library("pandas")
+    if isinstance(result, pandas.DataFrame):
+        parts = [(name, series.array) for name, series in with_frame_index(result).items()]
+    elif isinstance(result, pandas.Series):
+        parts = _columns_of(list(result.index), "key") + _columns_of(list(result), "value")
+    elif isinstance(result, Mapping):
         parts = _columns_of(list(result), "key") + _columns_of(list(result.values()), "value")
     elif isinstance(result, Iterable) and not isinstance(result, str | bytes):
         parts = _columns_of(list(result), "value")
     else:
         raise InvalidInput(f"a frame is made of a dict, list or set, not a {type(result).__name__}")
-    if columns is not None and parts and not parts[0][1]:
+    if columns is not None and parts and not len(parts[0][1]):
         parts = [(name, []) for name in columns]
     names = [name for name, _ in parts] if columns is None else list(columns)
     if len(names) != len(parts):
         raise InvalidInput(f"the result has {len(parts)} columns, not {len(names)}")
-    frame = _library("pandas").DataFrame(
-        {i: _exact_series(part[1]) for i, part in enumerate(parts)}
-    )
+    frame = pandas.DataFrame({i: _exact_series(part[1]) for i, part in enumerate(parts)})
     frame.columns = names
     return frame

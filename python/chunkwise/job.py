@@ -99,7 +99,7 @@ class Job:
         self._socket: socket.socket | None = None  # While a node runs the job.
         self._bar: ProgressBar | None = None  # While somebody waits.
         self._waiters = 0
-        self._printed = Printed()
+        self._printed = Printed(definitions)
         self._outcome: dict[str, Any] = {}
         self._loading = threading.Lock()
         self._pickled: bytes | None = None
@@ -238,7 +238,7 @@ class Job:
             threading.Event(),
         )
         self._done.set()
-        self._printed = Printed()
+        self._printed = Printed(self._definitions)
         if not was_done:
             self._failure = InvalidInput(
                 f"this Job waits in the parent process; pick it up with db.job({self._id!r})"

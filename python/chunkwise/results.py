@@ -6,6 +6,7 @@ A pickle can name any callable, so only plain data types and the job's own class
 import array
 import base64
 import collections
+import contextlib
 import copy
 import copyreg
 import enum
@@ -20,7 +21,7 @@ import struct
 import sys
 from collections.abc import Callable, Mapping
 from types import FunctionType
-from typing import IO, Any
+from typing import IO, Any, cast
 
 from .errors import Error, Refused
 from .local_definitions import (
@@ -36,7 +37,7 @@ from .packing.packages import package_of
 from .packing.sets import arrange
 from .packing.support.members import is_generated, set_state, state_of
 from .packing.support.originals import ORIGINALS
-from .packing.support.recipes import fill_as, fill_mended, made_as, made_by_library
+from .packing.support.recipes import fill_as, fill_mended, made_as, made_by_library, own_recipe
 from .packing.support.returning import fill_order
 from .packing.support.rows import fill_extras, is_returnable, returnable_modules, row_of
 from .packing.support.tracebacks import traceback_with
@@ -64,6 +65,7 @@ _BUILDERS = """original fill_copy made_as fill_as made_by_library fill_mended fi
 _HEAP_TYPE = 1 << 9
 _BASES_MARK = b"\nbases:"  # After an exception's pickle, before the names of its classes.
 _FRAME = re.compile(r'^  File "(.*)", line (\d+), in (.*)$', re.MULTILINE)
+_ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 _TRACEBACK_HEADING = "Traceback (most recent call last):"
 
 
@@ -324,15 +326,16 @@ def load_exception(
     described: Mapping[str, str], pickled: bytes, definitions: Definitions
 ) -> BaseException:
     """The exception with its type, its message and frames for the analyst's lines."""
-    try:
+    error, faithful = None, False
+    with contextlib.suppress(Exception):
         error = load_value(io.BytesIO(pickled), definitions)
         message = str(error).encode(errors="backslashreplace").decode()  # As the cluster wrote it.
-        faithful = isinstance(error, BaseException) and message == described["message"]
-    except Exception:
-        faithful = False  # Such as a class whose constructor takes other arguments than it passes.
+        faithful = isinstance(error, BaseException) and _are_alike(message, described["message"])
     _, mark, bases = pickled.rpartition(_BASES_MARK)
     names = bases.decode().split() if mark else [described["type"]]
-    rebuilt: BaseException = error if faithful else _from_description(described, names, definitions)
+    rebuilt = cast(BaseException, error)
+    if not faithful:
+        rebuilt = _from_description(described, names, definitions, error)
     earlier, _, last = described["traceback"].rpartition(_TRACEBACK_HEADING)
     if earlier.strip() and not (rebuilt.__cause__ or rebuilt.__context__):
         rebuilt.__cause__ = JobTraceback(f"\n{described['traceback']}")
@@ -344,14 +347,21 @@ def load_exception(
     return rebuilt.with_traceback(traceback_with(tuple(frames)))
 
 
+def _are_alike(one: str, other: str) -> bool:
+    """But for the addresses of objects and the order of sets, which differ between processes."""
+    ours, theirs = (_ADDRESS.sub("", each) for each in (one, other))
+    return ours == theirs or "{" in ours and sorted(ours) == sorted(theirs)
+
+
 def _full_name(definition: Any) -> str:
     return f"{definition.__module__}.{definition.__qualname__}"
 
 
 def _from_description(
-    described: Mapping[str, str], lineage: list[str], definitions: Definitions
+    described: Mapping[str, str], lineage: list[str], definitions: Definitions, rebuilt: Any
 ) -> BaseException:
-    """It derives from as many classes of its `lineage` as there are here."""
+    """It derives from as many classes of its `lineage` as there are here. If it could be `rebuilt`,
+    though with another message, it has that one's parts."""
     own = {_full_name(d): d for d in definitions.values() if isinstance(d, type)}
     bases: list[type] = []
     for full_name in lineage:
@@ -365,12 +375,22 @@ def _from_description(
     if bases and _full_name(bases[0]) == described["type"]:
         name = bases[0].__name__  # NumPy renames some of its own.
     # A subclass, as the class's own __str__ may need attributes that were lost.
-    members = {
+    members: dict[str, Any] = {
         "__module__": module or "builtins",
         "__str__": lambda _: described["message"],
     }
+    if has_parts := isinstance(rebuilt, BaseException):
+        bases = [type(rebuilt)]
+    for base in [each for each in bases[0].__mro__ if each in own.values()] if bases else ():
+        for part, default in {} if has_parts else vars(base).items():
+            if part[0] != "_" and not hasattr(type(default), "__get__"):  # It may have had its own.
+                members[part] = left_behind(f"{name}.{part}", "value")
     kind: type[BaseException] = type(name, tuple(bases) or (Exception,), members)
     is_group = issubclass(kind, BaseExceptionGroup)  # One cannot be empty.
+    if has_parts and not is_group:
+        _, (_, arguments, _), parts, *_ = own_recipe(rebuilt, asks_hooks=False)
+        fill_as(made := made_as(kind, arguments), parts)
+        return cast(BaseException, made)
     error = kind.__new__(kind, *(["", [Exception(described["message"])]] if is_group else []))
     error.args = (described["message"],)
     return error

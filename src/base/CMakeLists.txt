@@ -3,7 +3,7 @@ chunkwise_library(base absl::hash Boost::headers fmt::fmt simdjson::simdjson spd
 # The module that this release's client sends with each job, joined as `support_text` joins it.
 set(support "")
 foreach(part members rows hashes tracebacks recipes describing rebuilding messages modules originals
-             local_definitions crossing returning checking)
+             local_definitions job_changes crossing returning checking)
   set(path ${PROJECT_SOURCE_DIR}/python/chunkwise/packing/support/${part}.py)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   file(READ ${path} text)

@@ -197,7 +197,9 @@ class Job {
                            : format == ResultFormat::kPickle ? SetOrder::kAsTheyCame
                                                              : SetOrder::kOwn;
     // A lazy result would need the table after the job has ended.
-    const bool is_iterator = PyIter_Check(value.ptr()) != 0;
+    // A buffer is an iterator too, but one that stands at its end.
+    const bool is_iterator =
+        PyIter_Check(value.ptr()) != 0 && !py::isinstance(value, library_object("io.IOBase"));
     if (is_iterator || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
       const py::object gather = Models::get().helper("to_list");
       const Scoped held(current_run().holding, is_iterator

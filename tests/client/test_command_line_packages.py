@@ -63,3 +63,32 @@ def test_its_frame_is_printed(run):
     pd = pytest.importorskip("pandas")
     finished = run("import pandas\ndef job(rows): return pandas.DataFrame({'x': [1, 2]})")
     assert finished.stdout == f"{pd.DataFrame({'x': [1, 2]})}\n", finished.stderr
+
+
+@pytest.mark.parametrize(
+    "value, wanted",
+    [
+        (
+            "[np.int64(5), np.bool_(True), np.float32(0.5), np.float32('nan')]",
+            '[5, true, 0.5, "NaN"]',
+        ),
+        ("np.arange(4).reshape(2, 2)", "[[0, 1], [2, 3]]"),
+        ("np.array(['2026-01-02'], 'M8[D]')", '["2026-01-02"]'),
+        ("[pd.Period('2026-01'), pd.Index([1])]", '["2026-01", [1]]'),
+        ("{b'\\xfe': [b'\\xfe', bytearray(b'\\xfe')]}", '{"/g==": ["/g==", "/g=="]}'),
+        ("pd.DataFrame({'x': [1]})", "DataFrame"),
+        ("[pd.Series([1], ['a'])]", "Series"),
+        ("{'a': pd.NA}", "NAType"),
+        ("[len]", "builtin_function_or_method"),
+        ("{object(): 1}", "object"),
+        ("__import__('re').compile('a')", "Pattern"),
+        ("__import__('io').StringIO('a')", "StringIO"),
+    ],
+)
+def test_json_has_the_whole_value_or_names_its_type(run, value, wanted):
+    pytest.importorskip("pandas")
+    finished = run(f"import numpy as np, pandas as pd\ndef job(rows): return {value}", "--json")
+    if wanted.isidentifier():
+        assert f"holds a {wanted}, which has no form in JSON" in finished.stderr
+    else:
+        assert finished.stdout == f"{wanted}\n", finished.stderr

@@ -1,11 +1,14 @@
 """A job's logging and tracebacks are as they would be here."""
 
+import contextlib
 import io
 import logging
 import sys
 
 import pytest
 from exact_values import needs_runner
+
+from chunkwise.printed import Printed
 
 HEAD = "import logging, traceback\nlog = logging.getLogger('rules.daily')\n"
 
@@ -96,5 +99,44 @@ def test_a_record_that_the_limit_cuts_is_not_shown(notebook, capsys):
     text = listen(notebook, "root", logging.INFO, "%(message)s")
     notebook.run(f"{HEAD}def job(rows): log.info('first'), log.info('x' * 2**20)")
     notebook.table.run(notebook.module.job)
-    assert text.getvalue() == "first\n"
+    first, notice = text.getvalue().splitlines()
+    assert first == "first" and notice.endswith("later records were dropped")
     assert capsys.readouterr().out == "[the rest of what the job printed was dropped]\n"
+
+
+def test_a_handler_that_got_no_record_is_told_of_the_limit_too(notebook):
+    needs_this_python(notebook)
+    text = listen(notebook, "rules", logging.CRITICAL, "%(message)s")
+    notebook.run(f"{HEAD}def job(rows): print('x' * 2**20), log.critical('late')")
+    notebook.table.run(notebook.module.job)
+    assert text.getvalue().endswith("later records were dropped\n")
+
+
+@pytest.mark.parametrize(
+    "field, form",
+    [
+        ("{('a', 1): 2, 3: {4}}", "%(shop)r"),
+        ("Decimal('1.50')", "%(shop).1f %(shop)r"),
+        ("(b'a', [1.5], Shop(7))", "%(shop)s"),
+        ("functools.partial(max, 1)", "%(shop)s %(shop)r"),
+    ],
+)
+def test_a_records_fields_keep_their_types(notebook, field, form):
+    needs_this_python(notebook)
+    notebook.module.allow_any_library()
+    text = listen(notebook, "rules", logging.INFO, form)
+    notebook.run(f"{HEAD}@dataclass\nclass Shop: id: int")
+    notebook.run(f"def job(rows): log.info('', extra={{'shop': {field}}})")
+    notebook.compare()
+    ours, theirs = text.getvalue().splitlines()
+    assert ours == theirs
+
+
+def test_lines_after_one_that_cannot_be_printed_are_not_passed_over(capsys):
+    printed, lines = Printed(), "one\n\u0141\nthree\n"
+    with contextlib.redirect_stdout(io.TextIOWrapper(io.BytesIO(), "latin-1")):
+        for _ in range(2):
+            with pytest.raises(UnicodeEncodeError):
+                printed.show(lines)
+    printed.show(lines, is_all=True)
+    assert capsys.readouterr().out == "\u0141\nthree\n"

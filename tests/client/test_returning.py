@@ -188,11 +188,12 @@ def test_an_object_keeps_what_its_own_recipe_forgets(txns, kind):
     assert ours == theirs
 
 
-class Graded(Forgetful):
-    is_exact = False
+GRADING = {}
 
+
+class Graded(Forgetful):
     def __eq__(self, other):
-        return self.name == other.name and (self.n == other.n or not Graded.is_exact)
+        return self.name == other.name and (self.n == other.n or not GRADING)
 
     def __hash__(self):
         return hash(self.name)
@@ -201,7 +202,7 @@ class Graded(Forgetful):
 @pytest.mark.parametrize("kind", [dict.fromkeys, set, frozenset, collections.Counter])
 def test_a_container_that_would_lose_entries_is_refused(txns, kind):
     def job(rows):
-        Graded.is_exact = True
+        GRADING["is_exact"] = True
         return [kind([Graded(t.name, t.n) for t in rows])]
 
     with pytest.raises(chunkwise.Refused, match="Graded.*lose entries"):

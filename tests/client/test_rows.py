@@ -67,6 +67,10 @@ def test_a_value_acts_the_same_inside_an_array(notebook, made):
     jobs = jobs_for(notebook, made)
     notebook.run("def inside(rows, array): return look(array[0]), array")
     (array := np.empty(1, object))[0] = jobs.make()
+    if made == "counter()":  # A look at it counts, and the client's own would not show that.
+        with pytest.raises(chunkwise.Refused, match="may have changed count"):
+            notebook.table.run(jobs.inside, array=array)
+        return
     there, back = notebook.table.run(jobs.inside, array=array)
     assert there == jobs.look(back[0]) == jobs.look(jobs.make())
 

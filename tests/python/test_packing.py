@@ -15,6 +15,7 @@ import math
 import pathlib
 import pickle
 import re
+import runpy
 import shutil
 import subprocess
 import sys
@@ -25,7 +26,7 @@ from collections import Counter as Tally
 
 import chunkwise
 import pytest
-from chunkwise.packing import pack_job
+from chunkwise.packing import pack_job, package_edits
 from chunkwise.results import load_exception, load_value
 
 RUNNER = """
@@ -376,3 +377,18 @@ def test_a_client_in_a_zip_packs_jobs_that_use_the_library(tmp_path):
     )
     printed = subprocess.check_output([sys.executable, script], env={"PYTHONPATH": archive})
     assert printed.decode().startswith(archive)
+
+
+def test_a_request_grows_in_step_with_its_closures():
+    def size_of(count):
+        rules = [(lambda limit: lambda t: t.usd > limit)(n) for n in range(count)]
+        return len(pack_job(lambda rows, rules: len(rules), {"rules": rules}).members["expected"])
+
+    assert size_of(1200) < 4.2 * size_of(300)
+
+
+def test_a_file_that_names_the_folder_behind_a_link_is_not_taken_for_edited(tmp_path, monkeypatch):
+    (tmp_path / "link").symlink_to(tmp_path / "real")
+    monkeypatch.setattr(sys, "prefix", str(tmp_path / "link"))
+    digest_of_source = runpy.run_path(package_edits.__file__)["digest_of_source"]
+    assert digest_of_source(f"LIB = '{tmp_path.resolve()}/real/lib'".encode()) is None

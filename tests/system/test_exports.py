@@ -236,3 +236,17 @@ def test_an_export_keeps_no_long_text_past_its_page(table, tmp_path):
         assert tracemalloc.get_traced_memory()[1] < (tmp_path / "a.csv").stat().st_size / 2
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize("other", [None, 0.5, -1])
+@pytest.mark.parametrize("kind", ["int64", "uint64"])
+def test_numpys_whole_numbers_are_not_rounded_either(kind, other):
+    number = pandas.Series([2**60 + 1], dtype=kind)[0]
+    assert int(chunkwise.to_pandas([number, other])["value"][0]) == 2**60 + 1
+
+
+def test_a_series_or_frame_in_a_result_keeps_its_labels_and_values():
+    sums = pandas.Series([5, 7], pandas.Index(["a", "b"], name="shop"), name="n")
+    assert chunkwise.to_pandas(sums).to_dict("list") == {"key": ["a", "b"], "value": [5, 7]}
+    framed = chunkwise.to_pandas(sums.to_frame())
+    assert framed.to_dict("list") == {"shop": ["a", "b"], "n": [5, 7]}

@@ -18,6 +18,7 @@ from .scopes import UNDEFINED
 from .support import support_text, text_for_packages
 from .support.describing import Description, describe, labels_of
 from .support.hashes import LostHashes
+from .support.messages import LOGGERS
 from .support.originals import ORIGINALS, Originals
 from .support.returning import KEEPS_A_HASH
 from .values import Verbatim
@@ -110,7 +111,7 @@ def write(
     found = {(p.module, p.name): v for p, v in variables if id(v) in numbers}
     for name, (place, value) in zip(names, packer.definitions):
         found[place.module, place.name] = found[value.__module__, name] = value
-    found[ORIGINALS] = originals
+    found[ORIGINALS], found[LOGGERS] = originals, packer.loggers
     return {
         "support": support_text(bool(packer.values.foreign))
         + (text_for_packages() if packer.packages else ""),

@@ -69,6 +69,7 @@ def send_loggers(packer: Packer, words: frozenset[str]) -> None:
             handlers[logger.name] = min(levels, default=sys.maxsize)
     if "loggerDict" in words:
         raise Refused("logging's loggerDict cannot be sent; name the loggers that the job needs")
+    packer.loggers = [*handlers]
     if settings or handlers or manager.disable:
         packer.call(f"{SUPPORT}.set_loggers", settings, handlers, manager.disable, user="logging")
 

@@ -9,6 +9,8 @@ import os
 import sys
 from collections.abc import Callable
 
+_FOLDERS = {sys.prefix, os.path.realpath(sys.prefix)} - {"/usr"}  # It may be reached by a link.
+
 
 def recorded_sources(record: bytes) -> dict[str, str]:
     """The digests of the modules that a distribution's RECORD lists, by their paths."""
@@ -36,7 +38,7 @@ def sources_of(package: str) -> dict[str, str]:
 
 def digest_of_source(text: bytes) -> str | None:
     """None if it names the environment's folder, which conda writes in as it installs."""
-    if sys.prefix != "/usr" and sys.prefix.encode() in text:
+    if any(folder.encode() in text for folder in _FOLDERS):
         return None
     return base64.urlsafe_b64encode(hashlib.sha256(text).digest()).decode().rstrip("=")
 

@@ -83,9 +83,11 @@ class Packer:
         self.standard: dict[Global, None] = {}  # What it uses of the library. A name may be empty.
         self.whole_modules: list[ModuleType] = []  # Used otherwise than as `module.name`.
         self.whole_standard: set[str] = set()  # Likewise, of the library.
+        self.loggers: list[str] = []  # Those whose handlers get the job's records.
         self._places: dict[int, Global] = {}  # By the id of a definition or shared value.
         self._unfinished: set[int] = set()
         self._claims: dict[Global, Variable] = {}  # What is bound, or is about to be.
+        self._bindings: dict[Hashable, list[tuple[int, str]]] = {}  # When, and in which module.
         self._assigned: set[Global] = set()
         self._borrowed: set[Global] = set()  # Names that a definition had for a moment.
         self._rebound: dict[Hashable, str] = {}
@@ -197,7 +199,7 @@ class Packer:
                 self._define_class(value)
             elif not callable(value):
                 return None
-            elif is_wrapper(value) or _is_context_manager(value):
+            elif is_wrapper(value) or _is_context_manager(value) or _cells_of_repr(value):
                 self._define_wrapper(value)
             elif isinstance(value, FunctionType) and not is_standard(_module_of(value)):
                 self._define_function(value)
@@ -219,7 +221,7 @@ class Packer:
     def bind(self, place: Global, variable: Variable, user: Snippet | None = None) -> None:
         if place in self.bound:
             return
-        self.bound[place] = variable
+        self._note_bound(place, variable)
 
         def send() -> None:
             where = f"{user.filename}:{user.first_line}" if user else "the job"
@@ -227,6 +229,11 @@ class Packer:
                 self._assign(place, variable.value)
 
         self._soon(send)
+
+    def _note_bound(self, place: Global, variable: Variable) -> None:
+        if place not in self.bound:
+            self.bound[place] = variable
+            self._bindings.setdefault(variable.identity, []).append((len(self.bound), place.module))
 
     def bind_path(self, home: str, scope: Scope, path: list[str]) -> None:
         """For a global, if there is one, and the members of modules that follow it."""
@@ -261,19 +268,22 @@ class Packer:
 
     def _define_wrapper(self, value: Any) -> None:
         """For what a decorator of the standard library made."""
-        if _is_context_manager(value):
+        inner, skipped = getattr(value, "__wrapped__", None), "__wrapped__"
+        if cells := _cells_of_repr(value):  # It has that attribute only from Python 3.12 on.
+            inner, skipped = cells["user_function"], ""
+            fill = self.values.write(cells["fillvalue"], self.home)
+            decorator = f"{import_expression('reprlib')}.recursive_repr({fill})"
+        elif _is_context_manager(value):
             decorator = f"{import_expression('contextlib')}.contextmanager"
         elif isinstance(value, FunctionType):
             decorator = f"{import_expression('functools')}.singledispatch"
         else:
             decorator = f"{import_expression('functools')}.lru_cache(**{value.cache_parameters()})"
         with self._working_on(value):
-            self._define_as(
-                value, f"{decorator}({self.values.write(value.__wrapped__, self.home)})"
-            )
+            self._define_as(value, f"{decorator}({self.values.write(inner, self.home)})")
         place = self._places[id(value)]
         self.definitions.append((place, value))
-        self._send_attributes(value, skipped="__wrapped__")
+        self._send_attributes(value, skipped)
         for entry in value.registry.items() if hasattr(value, "dispatch") else ():
             self.call(f"{place.name}.register", *entry, user=value.__qualname__)
 
@@ -440,7 +450,8 @@ class Packer:
         modules = [module]
         if scope.outer_names:  # Closures that share a variable belong together.
             cells = {used[n].identity for n in scope.outer_names if n in used}
-            modules[:0] = [p.module for p, v in self.bound.items() if v.identity in cells]
+            bindings = sorted(each for cell in cells for each in self._bindings.get(cell, ()))
+            modules[:0] = [module for _, module in bindings]
         for module in modules:
             if all(self._is_free(Global(module, n), v, scope) for n, v in used.items()):
                 break
@@ -457,7 +468,7 @@ class Packer:
         place, own = Global(module, name), Variable(value, id(value))
         if self._is_free(place, own, scope) and place not in self._assigned:
             yield place
-            self.bound.setdefault(place, self._claims.setdefault(place, used.get(name, own)))
+            self._note_bound(place, self._claims.setdefault(place, used.get(name, own)))
             self._assigned.add(place)
         else:  # The name has another meaning by now, as after a decorator.
             kept, taken = self.new_global(module, "kept").name, place in self._assigned
@@ -581,6 +592,14 @@ def _same_literal(written: Any, value: Any) -> bool:
 
 def _is_context_manager(value: Any) -> bool:
     return isinstance(value, FunctionType) and value.__code__.co_qualname == _CONTEXT_MANAGER
+
+
+def _cells_of_repr(value: Any) -> dict[str, Any]:
+    """Empty unless `reprlib.recursive_repr` made it."""
+    if not isinstance(value, FunctionType) or _module_of(value) != "reprlib":
+        return {}
+    cells = dict(zip(value.__code__.co_freevars, value.__closure__ or ()))
+    return {name: cell.cell_contents for name, cell in cells.items() if "fillvalue" in cells}
 
 
 def _is_generated_class(kind: type) -> bool:

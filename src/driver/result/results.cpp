@@ -3,13 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 #include <sstream>
 
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "driver/result/identities.h"
+#include "driver/result/json_form.h"
 #include "driver/support.h"
 #include "frontend/classes.h"
 #include "frontend/interrupt.h"
@@ -22,7 +22,6 @@ using namespace pybind11::literals;
 
 constexpr int kPickleProtocol = 5;
 constexpr int kLastProtocolWithNamedMemo = 3;
-constexpr int kMaxJsonDepth = 200;
 constexpr size_t kMaxTracebackFrames = 100;
 
 py::object make_pickler(const Returner& returner, const PersistentIds& ids, py::handle buffer,
@@ -42,6 +41,9 @@ py::object make_pickler(const Returner& returner, const PersistentIds& ids, py::
                 "arrays, frames, or objects of the job's own classes",
                 text_of(error.value()));
   }
+  if (text_of(error.type().attr("__name__")) == "ChangedState") {
+    throw Error(ErrorCode::kRefused, "the job's result holds {}", text_of(error.value()));
+  }
   throw Error(ErrorCode::kInvalidInput,
               "the job's result cannot be sent back: {}; return plain data, or instances of "
               "classes that are defined outside any function",
@@ -59,74 +61,6 @@ Bytes pickled(py::handle value) {
     returner.dump(make_pickler(returner, ids, buffer, kPickleProtocol), value);
   }
   return buffer.attr("getvalue")().cast<Bytes>();
-}
-
-bool is_json_scalar(py::handle value) {
-  PyObject* const raw = value.ptr();
-  return value.is_none() || PyLong_Check(raw) || PyFloat_Check(raw) || PyUnicode_Check(raw);
-}
-
-// Those in its slots too. Null if it has no place for any.
-py::object attributes_with_slots(py::handle object) {
-  const py::list slots = library_object("copyreg._slotnames")(py::type::handle_of(object));
-  if (slots.empty()) return py::getattr(object, "__dict__", py::handle());
-  py::dict attributes;
-  for (const py::handle name : slots) {
-    if (py::hasattr(object, name)) attributes[name] = object.attr(name);
-  }
-  attributes.attr("update")(py::getattr(object, "__dict__", py::dict()));
-  return attributes;
-}
-
-// A copy of `value` that holds only what JSON has.
-py::object for_json(py::handle value, int depth) {
-  if (PyFloat_Check(value.ptr()) && !std::isfinite(PyFloat_AS_DOUBLE(value.ptr()))) {
-    return library_object("json.dumps")(value);  // As text, like a scan's.
-  }
-  if (is_json_scalar(value)) return py::reinterpret_borrow<py::object>(value);
-  if (is_stand_in(value)) return for_json(real_object(value, "the job's result"), depth);
-  if (depth > kMaxJsonDepth) {
-    throw Error(ErrorCode::kInvalidInput,
-                "the job's result holds itself, or nests too deeply for JSON");
-  }
-  if (is_table_record(value)) return for_json(fields_of_record(value), depth + 1);
-  const bool is_sequence = PyList_Check(value.ptr()) || PyTuple_Check(value.ptr());
-  if (PyDict_Check(value.ptr()) ||
-      (!is_sequence && py::isinstance(value, library_object("collections.abc.Mapping")))) {
-    py::dict entries;
-    for (py::handle key : value) {
-      entries[json_name_of(key)] = for_json(value[key], depth + 1);
-    }
-    if (entries.size() < py::len(value)) throw same_names_error();
-    return entries;
-  }
-  if (PyBytes_Check(value.ptr())) return value.attr("hex")();
-  if (py::hasattr(value, "isoformat")) return value.attr("isoformat")();
-  if (!is_sequence && py::isinstance(value, library_object("enum.Enum")))
-    return for_json(value.attr("value"), depth + 1);
-  const py::handle type = py::type::handle_of(value);
-  // These can be gone through or have attributes, but are their text.
-  if (!is_sequence &&
-      (text_of(type.attr("__module__")) == "ipaddress" || PyExceptionInstance_Check(value.ptr()) ||
-       py::isinstance(value, library_object("collections.UserString")))) {
-    return py::str(value);
-  }
-  if (Py_TYPE(value.ptr())->tp_iter != nullptr) {
-    py::list items;
-    for (py::handle item : value) {
-      items.append(for_json(item, depth + 1));
-    }
-    return items;
-  }
-  if (py::hasattr(value, "__dataclass_fields__") && !PyType_Check(value.ptr())) {
-    return for_json(fields_of_dataclass(value), depth + 1);
-  }
-  const bool is_own = is_job_class(type) && reinterpret_cast<PyTypeObject*>(type.ptr())->tp_new ==
-                                                PyBaseObject_Type.tp_new;
-  const py::object attributes =
-      is_own ? attributes_with_slots(value) : py::getattr(value, "__dict__", py::handle());
-  const bool has_attributes = attributes && PyCallable_Check(value.ptr()) == 0;
-  return has_attributes ? for_json(attributes, depth + 1) : py::str(value);
 }
 
 std::string traceback_of(py::object entry, const JobRequest& request) {
@@ -180,7 +114,7 @@ Bytes encode_result(py::handle value, ResultFormat format) {
   try {
     if (format == ResultFormat::kPickle) return pickled(value);
     if (format == ResultFormat::kRepr) return text_of(py::repr(value));
-    return text_of(library_object("json.dumps")(for_json(value, 0)));
+    return text_of(library_object("json.dumps")(for_json(value)));
   } catch (const py::error_already_set& error) {
     refuse_result(error);
   }
@@ -231,19 +165,6 @@ JobException describe_exception(const py::error_already_set& error, const JobReq
         fmt::format(" {}.{}", text_of(base.attr("__module__")), text_of(base.attr("__qualname__")));
   }
   return exception;
-}
-
-py::object json_name_of(py::handle key) {
-  const bool is_literal = is_json_scalar(key) && !PyUnicode_Check(key.ptr());
-  return PyUnicode_Check(key.ptr())                    ? py::reinterpret_borrow<py::object>(key)
-         : is_literal && !PyLong_CheckExact(key.ptr()) ? library_object("json.dumps")(key)
-                                                       : py::str(key);
-}
-
-Error same_names_error() {
-  return {ErrorCode::kInvalidInput,
-          "a dict in the job's result has two keys that are the same as text, which JSON "
-          "cannot show; return its items as a list"};
 }
 
 py::dict fields_of_dataclass(py::handle value) {

@@ -40,10 +40,6 @@ class PartPickler {
 JobException describe_exception(const py::error_already_set& error, const JobRequest& request,
                                 const Schema& schema);
 
-// What JSON calls a dict's key, and the error for two keys with one name.
-py::object json_name_of(py::handle key);
-Error same_names_error();
-
 // Without class variables and init-only ones.
 py::dict fields_of_dataclass(py::handle value);
 

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "base/size_cap.h"
 #include "collections/held/held_remote.h"
+#include "driver/result/json_form.h"
 #include "driver/result/pickle_opcodes.h"
 #include "driver/result/plain_result.h"
 #include "driver/result/results.h"

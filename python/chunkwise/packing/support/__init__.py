@@ -14,6 +14,7 @@ from . import (
     crossing,
     describing,
     hashes,
+    job_changes,
     local_definitions,
     members,
     messages,
@@ -38,7 +39,7 @@ _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
 @functools.cache
 def support_text(has_foreign: bool) -> str:
     parts = [members, rows, hashes, tracebacks, recipes, describing, rebuilding, messages, modules]
-    parts += [originals, local_definitions, crossing, returning, checking] + [
+    parts += [originals, local_definitions, job_changes, crossing, returning, checking] + [
         stand_ins
     ] * has_foreign
     return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))

@@ -1,6 +1,5 @@
 """The driver calls `prepare` before it runs a job's sources, and `find_difference` afterwards."""
 
-import collections
 import contextlib
 import dataclasses
 import decimal
@@ -8,19 +7,17 @@ import functools
 import io
 import json
 import sys
-from types import MappingProxyType, ModuleType
 from typing import Any
 
-from .describing import DESCRIBED, Description, describe
+from .describing import NUMBER_MARK, Description, describe
 from .hashes import LostHashes, put_hash
-from .local_definitions import has_value_hash, is_of_the_job, stands_for_state
-from .members import HOLDING, members_of
+from .job_changes import JobChanges
+from .members import members_of
 from .messages import written_lines
 from .modules import list_as, mark_unsent, refusing
 from .of_packages import compare_packages
 from .originals import Originals, watch_originals
 from .rebuilding import plain_of, return_hooks, take_hooks
-from .recipes import is_open
 from .returning import KEEPS_A_HASH, SentJob
 from .rows import returnable_modules
 
@@ -73,22 +70,22 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
         _refuse_use_of_hashes(description, expected["lost_hashes"])
         sent = Originals(description, expected["digest"])
         watch_originals(sent, returnable_modules())
-        is_unchanged = functools.partial(_is_unchanged, expected, definitions, _sizes(variables))
+        for listing in expected["listings"].items():
+            list_as(*listing)
+        places = [(*place, value) for place, (_, value) in zip(expected["variables"], variables)]
         sent_job = SentJob(
             definitions,
             expected["names"],
             _lost_hashes,
             hashes_texts_alike,
-            is_unchanged,
+            JobChanges(definitions, places, expected["modules"]),
             functools.partial(_is_current_context, expected["decimal"]),
         )
-        for listing in expected["listings"].items():
-            list_as(*listing)
         return None
     name = next(n for n in (*theirs, *ours) if ours.get(n) != theirs.get(n))
     return (
-        f"{name.strip()} cannot be sent as it is now: you have {theirs.get(name, 'none')}, and "
-        f"the cluster would have {ours.get(name, 'none')}"
+        f"{name.partition(NUMBER_MARK)[0]} cannot be sent as it is now: you have "
+        f"{theirs.get(name, 'none')}, and the cluster would have {ours.get(name, 'none')}"
     )
 
 
@@ -117,44 +114,12 @@ def _variables(expected: dict[str, Any]) -> list[tuple[str, Any]]:
     return [(name, _find(module, name)) for module, name in expected["variables"]]
 
 
-def _sizes(variables: list[tuple[str, Any]]) -> list[Any]:
-    return [len(v) if type(v) in (dict, list, set) else type(v) for _, v in variables]
-
-
-def _is_unchanged(expected: dict[str, Any], definitions: list[Any], sizes: list[Any]) -> bool:
-    """Whether the job has left its modules and classes as the client has them."""
-    if expected["lost_hashes"] or _sizes(variables := _variables(expected)) != sizes:
-        return False
-
-    def plain_unless_hidden(value: Any) -> Any:
-        return "<it may have changed>" if _hides_changes(value) else plain_of(value)
-
-    with contextlib.suppress(TypeError):  # It holds a collection that is still in the cluster.
-        facts = describe(definitions, variables, {}, plain=plain_unless_hidden).facts
-        return bool(facts.items() <= expected["facts"].items())
-    return False
-
-
 def _is_current_context(settings: dict[str, Any]) -> bool:
     """But for its flags, which no calculation reads."""
     context = decimal.getcontext()
     if {signal for signal, is_on in context.traps.items() if is_on} != {*settings["traps"]}:
         return False
     return all(getattr(context, n) == v for n, v in settings.items() if type(v) is not list)
-
-
-def _hides_changes(value: Any) -> bool:
-    """Whether its description would stay the same, as that of an iterator or an array does."""
-    kind = type(value)
-    if callable(value) or issubclass(kind, ModuleType):
-        return stands_for_state(value)
-    if kind in (*DESCRIBED, *HOLDING, object, MappingProxyType) or has_value_hash(kind):
-        return False
-    if is_of_the_job(kind):
-        return not is_open(kind)
-    if kind.__module__ == "collections":
-        return not issubclass(kind, dict | collections.deque)
-    return kind.__module__ not in ("dataclasses", "logging", "types", "typing", "zoneinfo")
 
 
 def _find(module: str, expression: str) -> Any:

@@ -33,6 +33,7 @@ _ATOMS = {type(None), bool, int, float, str, bytes}
 VIEWS: Any = type({}.keys()), type({}.values()), type({}.items())
 # Their descriptions leave nothing out.
 DESCRIBED = (*_ATOMS, list, tuple, dict, set, frozenset, decimal.Decimal, enum.Enum)
+NUMBER_MARK = "  #"  # Between a fact's name and its number, if an earlier one has that name.
 _LONGEST_FACT = 60
 _MANY_ATOMS = 1000
 _LIBRARY_CONTAINERS = collections.deque, bytearray, array.array, types.SimpleNamespace
@@ -50,6 +51,7 @@ class Description:
     def __init__(self, definitions: list[Any], plain: Callable[[Any], Any] = lambda x: x) -> None:
         """`plain` gives what is sent in place of a value."""
         self.facts: dict[str, str] = {}
+        self._namesakes: collections.Counter[str] = collections.Counter()
         self._plain = plain
         self._definitions = {id(each): number for number, each in enumerate(definitions)}
         self._seen: dict[int, tuple[int, Any]] = {}
@@ -60,9 +62,9 @@ class Description:
         self._open_keys = 0
 
     def add(self, name: str, value: Any) -> None:
-        while name in self.facts:
-            name += " "
-        self.facts[name] = self.summary(value, True)
+        self._namesakes[name] += 1
+        number = f"{NUMBER_MARK}{self._namesakes[name]}" if name in self.facts else ""
+        self.facts[name + number] = self.summary(value, True)
 
     def add_parameter(self, name: str, value: Any) -> None:
         """Its atoms are written out and not computed again, so many of them are only counted."""

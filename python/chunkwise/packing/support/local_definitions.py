@@ -31,8 +31,17 @@ _FIRST_FALSE_LINE = 100_000_000  # The driver tells lambdas apart by such lines.
 # They give a class nothing that its objects need.
 _INERT_BASES = ("abc", "ABC"), ("typing", "Generic"), ("typing", "Protocol")
 _OF_INERT_BASES = "__parameters__", "_is_protocol", "_is_runtime_protocol", "__subclasshook__"
-_ONLY_READING = frozenset("copy deepcopy fromkeys get items keys values".split())
-_DEEPEST_FACTORY = 4
+_FIXED_TYPES = """builtins.bool builtins.bytes builtins.complex builtins.float builtins.int
+    builtins.str datetime.date datetime.datetime datetime.timedelta decimal.Decimal
+    fractions.Fraction""".split()
+_MAKERS = """array.array builtins.bytearray builtins.dict builtins.frozenset builtins.list
+    builtins.set builtins.tuple collections.Counter collections.OrderedDict collections.defaultdict
+    collections.deque numpy.array numpy.zeros types.SimpleNamespace""".split()
+_BUILDING_STEPS = tuple(
+    """BINARY_OP BUILD_ CALL COPY_FREE_VARS DICT_ EXTENDED_ARG KW_NAMES LIST_ LOAD_CLOSURE
+    LOAD_CONST LOAD_SMALL_INT MAKE_FUNCTION NOP PRECALL PUSH_NULL RESUME RETURN_CONST RETURN_VALUE
+    SET_FUNCTION_ SET_UPDATE UNARY_""".split()
+)
 
 
 def local_function() -> None:
@@ -131,48 +140,48 @@ def is_exported(definition: Any) -> bool:
     return found is definition
 
 
-def only_reads(code: CodeType) -> bool | None:
-    """Whether it could change no container. None if it sets a variable outside it, or prints."""
-    steps = [step for each in (code, *codes_within(code)) for step in dis.get_instructions(each)]
-    if any(step.opname in ("STORE_DEREF", "STORE_GLOBAL", "STORE_ATTR") for step in steps):
-        return None
-    if "print" in code.co_names:
-        return None
-    attributes = {step.argval for step in steps if step.opname in ("LOAD_ATTR", "LOAD_METHOD")}
-    stores = any(step.opname in ("STORE_SUBSCR", "DELETE_SUBSCR", "STORE_FAST") for step in steps)
-    return not stores and attributes <= _ONLY_READING
-
-
 def computes(code: CodeType) -> bool:
     """Whether it does more than move and compare values."""
     steps = (step for each in (code, *codes_within(code)) for step in dis.get_instructions(each))
     return any(step.opname.startswith(("BINARY_OP", "CALL", "FORMAT", "UNARY")) for step in steps)
 
 
-def is_constant(function: Any, reading: Callable[[Any], bool | None], depth: int = 0) -> bool:
-    """Whether it uses no variable that holds state, except to read a plain container."""
-
-    def is_fixed(value: Any) -> bool:
-        kind = type(value)
-        if kind in (dict, list, set):
-            return bool(reads) and depth == 0
-        if kind is FunctionType and is_of_the_job(value):
-            return depth < _DEEPEST_FACTORY and is_constant(value, reading, depth + 1)
-        if kind is ModuleType:
-            return bool(value.__name__ != "random")
-        if kind is BuiltinFunctionType:
-            return isinstance(value.__self__, ModuleType)
-        return issubclass(kind, type | tuple | FunctionType) or (
-            has_value_hash(kind) and kind is not MethodType
-        )
-
-    if (reads := reading(function.__code__)) is None:
-        return False
+def is_constant(function: Any) -> bool:
+    """Whether its code proves that a call changes nothing, and builds a value from fixed ones."""
     try:
         cells = [cell.cell_contents for cell in function.__closure__ or ()]
     except ValueError:
         return False
-    return all(map(is_fixed, [*cells, *globals_named_by(function)]))
+    code = function.__code__
+    known = dict(zip(code.co_freevars, cells))
+    if code.co_varnames or code.co_cellvars:
+        return False
+    names = collections.ChainMap(function.__globals__, function.__builtins__)
+    loaded: list[Any] = []
+    for step in (
+        step for each in (code, *codes_within(code)) for step in dis.get_instructions(each)
+    ):
+        if step.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
+            loaded.append((names if step.opname == "LOAD_GLOBAL" else known).get(step.argval, code))
+        elif step.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            if not (loaded and type(loaded[-1]) is ModuleType):
+                return False
+            loaded[-1] = vars(loaded[-1]).get(step.argval, code)
+        elif not step.opname.startswith(_BUILDING_STEPS):
+            return False
+    return all(map(_is_fixed, loaded))
+
+
+def _is_fixed(value: Any) -> bool:
+    """Whether nothing can change it, and any call of it only makes a value."""
+    if (kind := type(value)) in (tuple, frozenset):
+        return all(map(_is_fixed, value))
+    named = value if kind in (type, abc.ABCMeta, BuiltinFunctionType) else kind
+    home = named.__module__ and sys.modules.get(named.__module__)
+    name = f"{named.__module__}.{named.__name__}"
+    if getattr(home, named.__name__, None) is not named or is_of_the_job(named):
+        return value is None
+    return name in _FIXED_TYPES or named is value and name in _MAKERS
 
 
 def has_value_hash(kind: Any) -> bool:
@@ -186,7 +195,7 @@ def stands_for_state(value: Any) -> bool:
         return value.__name__ in ("random", "numpy.random")
     if not issubclass(type(value), BuiltinFunctionType | MethodType | MethodWrapperType):
         return False
-    owner = type(value.__self__)
+    owner = type(getattr(value, "__self__", None))
     return not issubclass(owner, type | ModuleType | None) and not has_value_hash(owner)
 
 

@@ -1,11 +1,14 @@
 """What a job says through `logging` and `traceback` is what it would say in the client."""
 
+import contextlib
 import functools
 import json
 import sys
 from typing import Any
 
 LOG_MARK = "\x1elog "  # In what a job prints, a record for the client's handlers follows this.
+LOGGERS = "<loggers>", ""  # Among a job's definitions, the names of those that have handlers.
+_AS_JSON = type(None), bool, float, int, str  # Any other field is its pickle, str and repr.
 # The client fills these in, or has their text.
 _NOT_RELAYED = """args asctime exc_info message process processName relativeCreated taskName thread
     threadName""".split()
@@ -34,7 +37,19 @@ def _relayed(logger: str, record: Any) -> str:
     fields["msg"] = record.getMessage()
     if record.exc_info and not record.exc_text:
         fields["exc_text"] = sys.modules["logging"].Formatter().formatException(record.exc_info)
-    return LOG_MARK + json.dumps([logger, fields], default=str, skipkeys=True)
+    if type(record.msg) is dict and not record.args:  # A handler may write its entries.
+        fields["msg"] = record.msg
+    others = {name: value for name, value in fields.items() if type(value) not in _AS_JSON}
+    for name, value in others.items():
+        fields[name] = [_pickled_field(value), str(value), repr(value)]
+    return LOG_MARK + json.dumps([logger, fields], separators=(",", ":"))
+
+
+def _pickled_field(value: Any) -> str:
+    """Empty if it has no pickle."""
+    with contextlib.suppress(Exception):
+        return str(__import__("base64").b64encode(__import__("pickle").dumps(value)).decode())
+    return ""
 
 
 def written_column(sent: bytes, written: bytes, column: int, is_end: bool) -> int:

@@ -17,7 +17,9 @@ _PLAIN_ITEMS = frozenset([type(None), bool, bytes, float, int, str])
 def root_of_array(array: Any) -> Any:
     """The last array on the way to the owner of its memory."""
     root = holder = array
-    while holder is not None:
+    seen: dict[int, Any] = {}  # Cython's arrays are their own bases.
+    while holder is not None and id(holder) not in seen:
+        seen[id(holder)] = holder
         root = holder if isinstance(holder, sys.modules["numpy"].ndarray) else root
         holder = holder.obj if type(holder) is memoryview else getattr(holder, "base", None)
     return root

@@ -3,6 +3,7 @@
 They are for one value by itself. What it shares with others is for each border to look after.
 """
 
+import operator
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -107,6 +108,18 @@ def _take_arrow_column(column: Any) -> Any:
     return _take_attributes(column) if column.__arrow_array__().num_chunks > 1 else NotImplemented
 
 
+def _take_arrow_scalar(scalar: Any) -> Any:
+    """Its own recipe goes through Python's types, which hold no nanoseconds, for example."""
+    return operator.getitem, (sys.modules["pyarrow"].repeat(scalar, 1), 0)
+
+
+def _take_booster(booster: Any) -> Any:
+    """Its own recipe is the model's text, which has gains of six digits and no training data."""
+    if getattr(booster, "train_set", None) is not None:
+        raise NoRow("a Booster that is still in training; pass it through pickle first")
+    return NotImplemented
+
+
 def _is_estimator(kind: type) -> bool:
     """One that leaves its pickling to `BaseEstimator`, which keeps every attribute."""
     base = getattr(sys.modules.get("sklearn.base"), "BaseEstimator", None)
@@ -170,8 +183,9 @@ add_rows("pandas._libs.missing", "NAType", named=EVERY)
 add_rows("pandas._libs.tslibs.nattype", "NaTType", named=EVERY)
 add_family(_kinds_of("pandas._libs.tslibs.offsets", "BaseOffset"), _take_offset, EVERY)
 add_family(_kinds_of("pytz", "BaseTzInfo _FixedOffset"), named=EVERY)  # It keeps one of each.
+add_family(_kinds_of("pyarrow", "Scalar"), _take_arrow_scalar)
 add_family(
-    _kinds_of("pyarrow", "Array Buffer ChunkedArray DataType Field RecordBatch Scalar Schema Table")
+    _kinds_of("pyarrow", "Array Buffer ChunkedArray DataType Field RecordBatch Schema Table")
 )
 
 add_rows("scipy.sparse", "coo_matrix dok_array dok_matrix", named=EVERY)
@@ -188,5 +202,5 @@ add_rows("sklearn.tree._tree", "Tree")
 add_rows("sklearn.utils", "Bunch", named=EVERY)
 add_family(_kinds_of("sklearn._loss._loss", "CyHalfMultinomialLoss CyLossFunction"))
 add_family(_kinds_of("sklearn.metrics", "DistanceMetric"))
-add_rows("lightgbm", "Booster", named=EVERY)
+add_rows("lightgbm", "Booster", _take_booster, named=EVERY)
 add_rows("xgboost", "Booster", named=EVERY)

@@ -18,20 +18,20 @@ from collections.abc import Callable, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
-from .crossing import PLAIN_CONTAINERS, ROOM, SCALARS, Crossing
+from .crossing import PLAIN_CONTAINERS, ROOM, Crossing
 from .hashes import LostHashes, keeps_hash
+from .job_changes import JobChanges
 from .local_definitions import (
     computes,
     fill_cell,
     fill_function,
     globals_named_by,
-    has_value_hash,
     is_constant,
     is_exported,
     is_of_the_job,
     local_cell,
     local_function,
-    only_reads,
+    parameters_of,
     place_in,
     places_of_codes,
     recipe_of_class,
@@ -72,7 +72,7 @@ class SentJob(NamedTuple):
     names: list[str]  # Theirs, for the client.
     lost_hashes: LostHashes
     hashes_texts_alike: bool
-    is_unchanged: Callable[[], bool]  # Whether its modules and classes still are the client's.
+    changes: JobChanges
     has_same_context: Callable[[], bool]  # Likewise, of Decimals.
 
 
@@ -91,6 +91,15 @@ def view_alone() -> None:
 class LeftBehind(NamedTuple):
     what: str
     role: str  # "error", "function" or "value".
+
+
+class ChangedState(Exception):
+    """The driver words it as a refusal."""
+
+
+def _left_factory(function: Any) -> Any:
+    """A function without arguments is most often a `defaultdict`'s, and may not be used again."""
+    return functools.partial, (NotImplemented, function.__qualname__)
 
 
 def _as_it_is(_value: Any) -> Any:
@@ -153,12 +162,14 @@ class Returner:
     def __init__(self, of_driver: Way, sent: SentJob | None, has_source: bool) -> None:
         self.has_made_class = False
         self._of_driver, self._has_source = of_driver, has_source
-        self._sent = sent or SentJob([], [], LostHashes([]), False, bool, lambda: True)
+        self._sent = sent or SentJob(
+            [], [], LostHashes([]), False, JobChanges([], [], []), lambda: True
+        )
         self._defined = dict(zip(map(id, self._sent.definitions), self._sent.names))
         self._ways: dict[type, Way] = {}
         self._crosses = Crossing(self._parts_of)
+        self._changed: dict[int, str | None] = {}
         self._places: dict[int, Any] = {}
-        self._reading: Any = _remembering(only_reads)
 
     def recipe(self, value: Any) -> Any:
         try:
@@ -192,7 +203,26 @@ class Returner:
                 return way
         else:
             way = self._way_without_row(kind)
+        if issubclass(kind, type) or kind is FunctionType or _is_named_routine(kind):
+            return lambda value: self._of_changed(value) or self._of_driver(value) or way(value)
         return lambda value: self._of_driver(value) or way(value)
+
+    def _of_changed(self, definition: Any) -> Any:
+        """None unless it was sent, and the client's would not act as the job's does now."""
+        if id(definition) not in self._defined:
+            return None
+        is_class, changes = isinstance(definition, type), self._sent.changes
+        if id(definition) not in self._changed:
+            found = changes.to_class(definition) if is_class else changes.to_function(definition)
+            self._changed[id(definition)] = found
+        if not (change := self._changed[id(definition)]):
+            return None
+        if type(definition) is FunctionType and not parameters_of(definition.__code__):
+            return _left_factory(definition)
+        raise ChangedState(
+            f"{definition.__qualname__}, and the job may have changed {change} in its own copy of "
+            "that; return the values themselves, or keep them in the attributes of an object"
+        )
 
     def _way_without_row(self, kind: type) -> Way:
         if issubclass(kind, type):
@@ -283,10 +313,21 @@ class Returner:
             if any(_carries(recipe, each) for each in numbers) or lost.is_out_of_reach(value):
                 raise TypeError(f"a {type(value).__name__} {KEEPS_A_HASH}")
         if issubclass(type(value), BaseException) and recipe[-1] is fill_as:
-            fields = recipe[2]["fields"]
-            for name in fields.keys() & {*LINKS, "obj"}:
-                fields[name] = self._keep(fields[name], f"the {name} of a {type(value).__name__}")
+            self._keep_parts_of_error(recipe[2], type(value).__name__)
         return recipe
+
+    def _keep_parts_of_error(self, parts: dict[str, Any], kind: str) -> None:
+        """It is raised in any case, so one part that cannot come must not cost it the others."""
+        fields = parts["fields"]
+        for name in fields.keys() & {*LINKS, "obj"}:
+            fields[name] = self._keep(fields[name], f"the {name} of a {kind}")
+        keep = functools.partial(self._keep, room=math.inf)
+        fields["args"] = tuple(keep(each, f"an argument of a {kind}") for each in fields["args"])
+        if "slots" in parts:
+            parts["slots"] = [(name, keep(v, f"{kind}.{name}")) for name, v in parts["slots"]]
+        attributes = parts.get("attributes", {})
+        if not all(self._crosses(each, math.inf) for each in attributes.values()):
+            parts["attributes"] = {n: keep(v, f"{kind}.{n}") for n, v in attributes.items()}
 
     def _of_local_object(self, value: Any) -> Any:
         """The client's class may lack the methods that its hooks would need."""
@@ -350,12 +391,9 @@ class Returner:
         is_sent = not (self._has_source and function.__module__ == "job")
         if is_sent and (is_exported(function) or not is_of_the_job(function)):
             return NotImplemented
-        named = globals_named_by(function)
-        is_closed = not function.__closure__ and not any(map(self._may_have_changed, named))
-        if is_closed and takes_no_arguments(function) and not function.__code__.co_varnames:
-            # A result stays fit for pickle.
-            if recipe := self._as_constant(function):
-                return recipe
+        is_closed = not function.__closure__ and all(map(_is_code, globals_named_by(function)))
+        if is_closed and (recipe := self._as_constant(function)):
+            return recipe  # A result stays fit for pickle.
         if self._has_code_for(function):
             definition = self._outer_definitions[id(function.__code__)]
             cells = dict(zip(function.__code__.co_freevars, function.__closure__ or ()))
@@ -373,22 +411,11 @@ class Returner:
             why = " in the job's Decimal context" * self._needs_jobs_context(function)
             name = function.__qualname__
             raise TypeError(f"it holds {name}, which the client could not run{why}")
-        # Most often it is a `defaultdict`'s factory, which may never be called again.
-        gone = functools.partial, (NotImplemented, function.__qualname__)
-        return self._as_constant(function) or gone
-
-    @staticmethod
-    def _may_have_changed(named: Any) -> bool:
-        is_definition = issubclass(type(named), type | ModuleType) or _is_routine(named)
-        return not is_definition or is_of_the_job(named)
+        return self._as_constant(function) or _left_factory(function)
 
     @functools.cached_property
     def _outer_definitions(self) -> dict[int, Any]:
         return places_of_codes(self._sent.definitions)
-
-    @functools.cached_property
-    def _has_same_globals(self) -> bool:
-        return self._sent.is_unchanged()
 
     def _needs_jobs_context(self, function: Any) -> bool:
         return not self._sent.has_same_context() and computes(function.__code__)
@@ -409,46 +436,22 @@ class Returner:
         if not all(map(self._crosses, parts)):
             return False
         cells = [part for cell in function.__closure__ or () for part in self._parts_of(cell)[:1]]
-        used = [*globals_named_by(function), *(part[0] for part in cells if part)]
-        if any(map(stands_for_state, used)):
+        held = [part[0] for part in cells if part]
+        if any(map(stands_for_state, [*globals_named_by(function), *held])):
             return False
-        is_sent = [id(each) in self._defined for each in used]
-        reads_globals = any(is_sent) or any(map(self._may_have_changed, globals_named_by(function)))
-        return not reads_globals or self._has_same_globals
+        return not self._sent.changes.to_function(function, held)
 
     def _as_constant(self, function: Any) -> Any:
         """For a `defaultdict`'s factory: what gives a copy of one value, and takes no arguments."""
-        if not is_constant(function, self._reading):
+        if vars(function) or not is_constant(function):
             return None
         try:
-            first = function()
-            # In this order, as what the second has seen gets another recipe.
-            if not self._are_twins(first, function()) or not self._crosses(first):
-                return None
+            value = function()
         except MemoryError:
             raise
         except Exception:
             return None
-        return functools.partial, (copy.deepcopy, first)
-
-    def _are_twins(self, one: Any, other: Any) -> bool:
-        """Whether they are alike, and share nothing that a copy would not."""
-        if (kind := type(one)) is not type(other):
-            return False
-        if kind in SCALARS:
-            return bool(one == other or one != one and other != other)
-        if isinstance(one, type | enum.Enum) or _is_routine(one):
-            return bool(getattr(one, "__code__", one) is getattr(other, "__code__", other))
-        if one is other and not has_value_hash(kind):
-            return False
-        ours, theirs = list(self._parts_of(one)), list(self._parts_of(other))
-        return len(ours) == len(theirs) and all(map(self._are_twins, ours, theirs))
-
-
-def _remembering(work: Way) -> Way:
-    """By identity, as two codes may be equal."""
-    known: dict[int, tuple[Any, Any]] = {}
-    return lambda key: (known.get(id(key)) or known.setdefault(id(key), (work(key), key)))[0]
+        return (functools.partial, (copy.deepcopy, value)) if self._crosses(value) else None
 
 
 def _getter_of(member: Any) -> Any:
@@ -472,6 +475,10 @@ def _is_named_routine(kind: type) -> bool:
 
 def _is_routine(value: Any) -> bool:
     return type(value) is FunctionType or _is_named_routine(type(value))
+
+
+def _is_code(value: Any) -> bool:
+    return issubclass(type(value), type | ModuleType) or _is_routine(value)
 
 
 def _can_name(value: Any) -> bool:
