@@ -1,11 +1,14 @@
 """Runs the `chunkwise` program, which starts local clusters and reads text files."""
 
+import contextlib
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
-from collections.abc import Mapping
+import threading
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from .errors import Error, InvalidInput, OutcomeUnknown, error_named_in
@@ -25,10 +28,47 @@ def find_program() -> str:
     )
 
 
-def run_program(*arguments: object, environment: Mapping[str, str] | None = None) -> str:
-    """Returns what it printed, and passes its notes on. Raises the error that it reported."""
+@contextlib.contextmanager
+def _answering(give: Callable[[], str], first: str) -> Iterator[int]:
+    """A socket on which a program gets a new answer for each message. If there is none it gets the
+    last again, since only the program knows whether it may stop."""
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+
+    def serve(answer: str) -> None:
+        with ours, contextlib.suppress(ConnectionError):
+            while ours.recv(1):
+                with contextlib.suppress(Error):
+                    answer = give()
+                ours.send(answer.encode())
+
+    with theirs:
+        threading.Thread(target=serve, args=(first,), daemon=True).start()
+        try:
+            yield theirs.fileno()
+        finally:
+            theirs.shutdown(socket.SHUT_RDWR)
+
+
+def run_program(
+    *arguments: object, environment: Mapping[str, str | Callable[[], str]] | None = None
+) -> str:
+    """Returns what it printed, and passes its notes on. Raises the error that it reported.
+
+    For a variable that is a function, the program can get newer values from NAME_SOCKET."""
+    variables = {**os.environ, "CHUNKWISE_PROGRESS": "lines"}
+    sockets = []
+    with contextlib.ExitStack() as stack:
+        for name, value in (environment or {}).items():
+            variables[name] = value if isinstance(value, str) else value()
+            if not isinstance(value, str):
+                sockets.append(stack.enter_context(_answering(value, variables[name])))
+                variables[f"{name}_SOCKET"] = str(sockets[-1])
+        printed = _run(arguments, variables, sockets)
+    return printed
+
+
+def _run(arguments: tuple[object, ...], variables: dict[str, str], sockets: list[int]) -> str:
     line = [find_program(), *map(str, arguments)]
-    variables = {**os.environ, "CHUNKWISE_PROGRESS": "lines", **(environment or {})}
     complaint = ""
     with tempfile.TemporaryFile("w+") as output, ProgressBar() as bar:
         with subprocess.Popen(
@@ -38,6 +78,7 @@ def run_program(*arguments: object, environment: Mapping[str, str] | None = None
             stderr=subprocess.PIPE,
             errors="replace",
             env=variables,
+            pass_fds=sockets,
         ) as program:
             try:
                 for said in program.stderr or ():

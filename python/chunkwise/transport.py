@@ -206,7 +206,10 @@ class Transport:
         renew_in_children(self)
 
     def _current_token(self) -> str:
-        return (self._token if isinstance(self._token, str) else self._token()).strip()
+        try:
+            return (self._token if isinstance(self._token, str) else self._token()).strip()
+        except Exception as error:  # As a refusal, it cannot hide that a change may have been made.
+            raise Denied(f"the function that was given as token= failed: {error!r}") from error
 
     def leave_parent(self) -> None:
         """A node cancels a request only once every process has closed its socket."""
@@ -224,12 +227,12 @@ class Transport:
         self.add_nodes(self.get_json("/v1/nodes", timeout)["nodes"])
         self._learnt_at = time.monotonic()
 
-    def command_options(self) -> tuple[list[str], dict[str, str]]:
+    def command_options(self) -> tuple[list[str], dict[str, str | Callable[[], str]]]:
         """The options and environment with which the chunkwise program reaches this cluster."""
         options = [f"--address={address}" for address in self._addresses]
         if self._ca_file is not None:
             options.append(f"--ca={os.fspath(self._ca_file)}")
-        return options, {"CHUNKWISE_TOKEN": self._current_token()}
+        return options, {"CHUNKWISE_TOKEN": self._current_token}
 
     def close(self) -> None:
         with self._lock:
@@ -395,12 +398,13 @@ class Transport:
             )
         last = attempt.share >= attempt.remaining
         patience = attempt.share + (LAST_REPLY_GRACE if last else REPLY_GRACE)
+        token = self._current_token()
         connection = self._connect(attempt.address, patience)
         if request.method != "GET" and self._cluster and connection not in self._own:
             self._greet(attempt.address, connection)
         parameters: dict[str, object] = {**request.query, "timeout": f"{time_limit:.3f}"}
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
-        headers = {"Authorization": f"Bearer {self._current_token()}", **request.headers}
+        headers = {"Authorization": f"Bearer {token}", **request.headers}
         if seen := self._seen[1]:
             headers["Chunkwise-Seen"] = seen
         if attempt.label:

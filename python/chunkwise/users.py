@@ -1,5 +1,7 @@
 """The cluster's users, their tokens and their rights. Thread-safe."""
 
+import builtins
+import sys
 import urllib.parse
 from typing import Any
 
@@ -9,6 +11,12 @@ from .transport import Transport
 
 def _path(user: str, verb: str = "") -> str:
     return f"/v1/users/{urllib.parse.quote(user, safe='')}{verb}"
+
+
+def _what_is_left(reply: Any) -> list[str]:
+    notes = list(reply.get("left", []))
+    sys.stderr.writelines(f"note: {note}\n" for note in notes)
+    return notes
 
 
 class Users:
@@ -24,15 +32,25 @@ class Users:
         `days`: 90 unless given, and never with 0."""
         return str(self._post("/v1/users", name=name, admin=admin, days=days)["token"])
 
-    def remove(self, name: str) -> None:
-        self._transport.change("DELETE", _path(name))
+    def remove(self, name: str, *, keep_made: bool = False) -> builtins.list[str]:
+        """It also does what `revoke_token(name, "all")` does, and returns the same."""
+        path = _path(name, "?keep_made=true" if keep_made else "")
+        return _what_is_left(self._transport.change("DELETE", path))
+
+    def bind(self, name: str, subject: str) -> None:
+        """From now on only the sign-on issuer's account with this `sub` is that user."""
+        self._post(_path(name, "/account"), subject=subject)
 
     def add_token(self, name: str, label: str = "", *, days: int | None = None) -> str:
         return str(self._post(_path(name, "/tokens"), label=label, days=days)["token"])
 
-    def revoke_token(self, name: str, token_id: str, *, keep_made: bool = False) -> None:
-        """`token_id` is as `list` shows it, or "all". Tokens that were made with it end too."""
-        self._post(_path(name, "/revoke"), id=token_id, keep_made=keep_made or None)
+    def revoke_token(
+        self, name: str, token_id: str, *, keep_made: bool = False
+    ) -> builtins.list[str]:
+        """`token_id` is as `list` shows it, or "all". Tokens that came from it end too. Prints and
+        returns notes of what it could not end."""
+        reply = self._post(_path(name, "/revoke"), id=token_id, keep_made=keep_made or None)
+        return _what_is_left(reply)
 
     def add_to_group(self, name: str, group: str) -> None:
         self._post(_path(name, "/groups"), group=group)

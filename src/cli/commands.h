@@ -83,6 +83,7 @@ struct UserOptions {
   std::optional<uint64_t> days;
   std::string token_id;
   bool keeps_made = false;
+  std::string subject;
   std::string group;
   std::string right;
   std::string table;
@@ -92,6 +93,7 @@ void list_users(const Target& target, bool as_json);
 void list_tokens(const Target& target, const std::string& only_user, bool as_json);
 void add_user(const Target& target, const UserOptions& options);
 void remove_user(const Target& target, const UserOptions& options);
+void bind_user(const Target& target, const UserOptions& options);
 void add_token(const Target& target, const UserOptions& options);
 void revoke_token(const Target& target, const UserOptions& options);
 void set_group(const Target& target, const UserOptions& options, bool member);
@@ -162,6 +164,7 @@ struct BackupOptions {
   std::optional<std::string> key_file;
   bool full = false;
   bool through_client = false;
+  bool with_users = false;  // Even if only some tables are restored.
 };
 
 void back_up(const Target& target, const BackupOptions& options);

@@ -367,7 +367,12 @@ class CommandLine {
         "list", "List users, with their rights and their tokens' ids",
         [this] { list_users(target_, as_json_); }, user)
         .add_flag("--json", as_json_, "Print JSON");
-    add_user_command(user, "remove", "Remove a user, and stop their jobs", remove_user);
+    add_user_command(user, "remove", "Remove a user, their jobs and the tokens that they made",
+                     remove_user)
+        .add_flag("--keep-made", user_.keeps_made, "The tokens that they made for others stay");
+    add_user_command(user, "bind", "Say which account of the sign-on issuer a user is", bind_user)
+        .add_option("subject", user_.subject, "The `sub` of its tokens")
+        ->required();
 
     CLI::App* token =
         app_.add_subcommand("token", "Add, list and revoke tokens")->require_subcommand(1);
@@ -466,6 +471,7 @@ class CommandLine {
         add_backup_command(nullptr, "restore", "Create the tables and users of a backup",
                            [this] { restore(target_, backup_); });
     add_list(restoring, "--table", backup_.tables, "Only this table, and no users");
+    restoring.add_flag("--users", backup_.with_users, "The users too, even with only some tables");
     restoring.add_option("--as", backup_.new_name, "Another name for that table");
     add_list(restoring, "--owner", backup_.owners,
              "TABLE=USER, whose share of the disks it counts toward; TABLE= for nobody's");

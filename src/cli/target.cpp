@@ -1,5 +1,10 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <mutex>
 
 #include "cli/commands.h"
 #include "cli/node_process.h"
@@ -11,6 +16,24 @@ namespace {
 std::string from_environment(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
+}
+
+std::string checked(std::string token) {
+  if (std::ranges::all_of(token, absl::ascii_isgraph)) return token;
+  throw Error(ErrorCode::kDenied, "a token is one word, and this one is not");
+}
+
+// The Python client answers each message on this socket with the token that its function gives.
+std::string ask_for_token(int socket) {
+  constexpr size_t kMostTokenBytes = 64 << 10;
+  static std::mutex turn;
+  const std::scoped_lock lock(turn);
+  std::string token(kMostTokenBytes, '\0');
+  ssize_t size = TEMP_FAILURE_RETRY(send(socket, "?", 1, MSG_NOSIGNAL));
+  if (size > 0) size = TEMP_FAILURE_RETRY(read(socket, token.data(), token.size()));
+  if (size <= 0) throw Error(ErrorCode::kDenied, "the function for tokens gave none");
+  token.resize(static_cast<size_t>(size));
+  return checked(std::move(token));
 }
 
 ClientCredentials credentials_of(const Target& target) {
@@ -30,9 +53,9 @@ ClientCredentials credentials_of(const Target& target) {
     throw Error(ErrorCode::kInvalidInput,
                 "--address needs --credentials FOLDER, or CHUNKWISE_TOKEN in the environment");
   }
-  if (!std::ranges::all_of(credentials.token, absl::ascii_isgraph)) {
-    throw Error(ErrorCode::kDenied, "a token is one word, and this one is not");
-  }
+  checked(credentials.token);
+  if (int socket = 0; absl::SimpleAtoi(from_environment("CHUNKWISE_TOKEN_SOCKET"), &socket))
+    credentials.renew = [socket] { return ask_for_token(socket); };
   if (!folder.empty() && exists(folder / "ca.pem")) {
     credentials.tls.emplace(folder / "ca.pem");
   } else if (!target.authority.empty() && (folder.empty() || !target.addresses.empty())) {

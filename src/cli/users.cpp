@@ -25,6 +25,12 @@ Json terms_of_token(const UserOptions& options, Json body) {
   return body;
 }
 
+void print_what_is_left(const Json& reply) {
+  for (const Json& note : reply.value("left", Json::array())) {
+    fmt::print(stderr, "note: {}\n", text_of(note));
+  }
+}
+
 }  // namespace
 
 void list_users(const Target& target, bool as_json) {
@@ -43,11 +49,12 @@ void list_users(const Target& target, bool as_json) {
     }
     auto groups = user["groups"].get<std::set<std::string>>();
     groups.merge(user["sign_on_groups"].get<std::set<std::string>>());
+    user["subject"] = user.contains("account") ? user["account"]["subject"] : Json("");
     user["groups"] = fmt::to_string(fmt::join(groups, ", "));
     user["rights"] = fmt::to_string(fmt::join(rights, ", "));
     user["tokens"] = fmt::to_string(fmt::join(tokens, ", "));
   }
-  print_rows(users, {"name", "rights", "tokens", "groups"});
+  print_rows(users, {"name", "rights", "tokens", "groups", "subject"});
 }
 
 void list_tokens(const Target& target, const std::string& only_user, bool as_json) {
@@ -67,6 +74,10 @@ void list_tokens(const Target& target, const std::string& only_user, bool as_jso
                 only_user);
   }
   if (as_json) return fmt::print("{}\n", tokens.dump(2));
+  for (Json& token : tokens) {
+    if (!token.value("traced", true))
+      token["made_by"] = text_of(token["made_by"]) + " (not traced)";
+  }
   print_rows(tokens, {"user", "id", "label", "expires", "made_by"});
 }
 
@@ -77,8 +88,18 @@ void add_user(const Target& target, const UserOptions& options) {
 }
 
 void remove_user(const Target& target, const UserOptions& options) {
-  target.connect()->change("DELETE", user_path(options.name));
-  fmt::print("removed {}\n", options.name);
+  const Json reply = target.connect()->change(
+      "DELETE", user_path(options.name, options.keeps_made ? "?keep_made=true" : ""));
+  const auto count = reply.value("revoked", uint64_t{0});
+  fmt::print("removed {}{}\n", options.name,
+             count > 1 ? fmt::format(", and revoked {} tokens", count) : "");
+  print_what_is_left(reply);
+}
+
+void bind_user(const Target& target, const UserOptions& options) {
+  target.connect()->change("POST", user_path(options.name, "/account"),
+                           {{"subject", options.subject}});
+  fmt::print("{} signs on as the subject {}\n", options.name, options.subject);
 }
 
 void add_token(const Target& target, const UserOptions& options) {
@@ -92,6 +113,7 @@ void revoke_token(const Target& target, const UserOptions& options) {
                                {{"id", options.token_id}, {"keep_made", options.keeps_made}});
   const auto count = reply["revoked"].get<uint64_t>();
   fmt::print("revoked{}\n", count > 1 ? fmt::format(" {} tokens", count) : "");
+  print_what_is_left(reply);
 }
 
 void set_group(const Target& target, const UserOptions& options, bool member) {

@@ -48,6 +48,11 @@ std::optional<ChangeAccount> account_to_await(const Layout& layout, const Client
     if (granted(edit->after) <= granted(edit->before)) return std::nullopt;
     return ChangeAccount::of_rights(edit->name);
   }
+  if (const auto* order = std::get_if<UserOrder>(&command)) {
+    const auto* set = std::get_if<SetRight>(&order->what);
+    if (set == nullptr || !set->table || !set->raises) return std::nullopt;
+    return ChangeAccount::of_rights(order->user);
+  }
   const TableInfo* table = layout.table(change.table);
   const bool has_quota = layout.users().has_quota(change.user);
   const bool repeats_table = std::holds_alternative<AddColumn>(command) ||

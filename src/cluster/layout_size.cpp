@@ -176,7 +176,8 @@ uint64_t described_bytes(const LayoutChange& change) {
   }
   for (const UserInfo& user : change.users.users) {
     bytes += 48 * user.rights.size() + 256 * (user.tokens.size() + user.terms.size()) +
-             128 * (user.groups.size() + user.issued_groups.size());
+             128 * (user.groups.size() + user.issued_groups.size()) + user.account.issuer.size() +
+             user.account.subject.size();
   }
   for (const SnapshotTag& tag : change.tags) {
     bytes += 256 + (tag.tables ? sizeof(TableId) * tag.tables->size() : 0);

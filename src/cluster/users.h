@@ -27,17 +27,37 @@ Right parse_right(std::string_view name);
 // A group's rights are kept as those of a user with this before its name, who has no token.
 inline constexpr std::string_view kGroupPrefix = "group:";
 
+// A token's id is the start of its digest.
+inline constexpr size_t kTokenIdDigits = 12;
+// The label of an issuer's token that says that its user has too many groups to list.
+inline constexpr std::string_view kLabelWithoutGroups = "sign-on, with too many groups to list";
+
+// Who a user is at the sign-on issuer. Unlike an address, it is never changed or given to another.
+struct Account {
+  std::string issuer;
+  std::string subject;
+
+  explicit operator bool() const { return !subject.empty(); }
+  auto operator<=>(const Account&) const = default;
+  CW_FIELDS(issuer, subject)
+};
+
 // Times are Unix seconds, and zero is none.
 struct TokenTerms {
   int64_t expires = 0;
   int64_t issued = 0;     // If it is the sign-on issuer's.
   std::string maker;      // The user who asked for it,
-  std::string made_with;  // and the digest of their token.
+  std::string made_with;  // and the digest of their token, or once that has gone of its maker's.
+  std::set<std::string> earlier_makers;  // Those of the tokens between the two, which have gone.
 
   bool has_expired(int64_t now) const { return expires != 0 && expires <= now; }
 
   bool operator==(const TokenTerms&) const = default;
-  CW_FIELDS(expires, issued, maker, made_with)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(expires, issued, maker, made_with);
+    if (archive.format() > 5) archive(earlier_makers);
+  }
 };
 
 struct UserInfo {
@@ -53,24 +73,48 @@ struct UserInfo {
   std::set<std::string> issued_groups;      // Those in the issuer's newest token,
   int64_t groups_issued = 0;                // and its time.
   int64_t revoked_through = 0;  // No token that was issued until then can be signed on with.
+  Account account;              // From their first sign-on.
+  // A restore or a sign-on has made it, and nobody has set its rights or groups since.
+  bool is_untouched = false;
+  bool admits_nobody = false;  // A group to which no administrator has given a right.
 
   TokenTerms terms_of(const std::string& digest) const;
+  // The issuer's groups count only while a token that could list them does.
+  bool has_lapsed_groups(int64_t now) const;
 
   bool operator==(const UserInfo&) const = default;
   template <class Archive>
   void serialize(Archive& archive) {
     archive(name, admin, tokens, rights, on_all_tables);
     if (archive.format() > 4) archive(terms, groups, issued_groups, groups_issued, revoked_through);
+    if (archive.format() > 5) archive(account, is_untouched, admits_nobody);
   }
 };
+
+using UsersByName = std::map<std::string, UserInfo>;
+using AccountsByName = std::map<std::string, Account>;
 
 struct UsersChange {
   Epoch version;  // None if nothing changes.
   std::vector<UserInfo> users;
   std::vector<std::string> removed;
+  AccountsByName removed_accounts;  // Of those, if they are no users until now.
 
-  CW_FIELDS(version, users, removed)
+  bool empty() const { return users.empty() && removed.empty(); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(version, users, removed);
+    if (archive.format() > 5) archive(removed_accounts);
+  }
 };
+
+// How a request that is under way names the issuer's token. Newer ones may push that out of its
+// user's tokens meanwhile, which is no revocation. Only for protocol 7 and later.
+std::string name_issued_token(const std::string& digest, int64_t issued);
+
+// Addresses that differ only in case are the same.
+bool is_same_name(const std::string& a, const std::string& b);
 
 class Users {
  public:
@@ -78,17 +122,18 @@ class Users {
   Epoch version() const { return version_; }
   // Whether a user of this name has been removed. Jobs and audit events are owned by name.
   bool is_retired(const std::string& name) const { return retired_.contains(name); }
-  const std::map<std::string, UserInfo>& all() const { return users_; }
+  bool is_retired(const Account& account) const { return retired_accounts_.contains(account); }
+  const AccountsByName& retired() const { return retired_; }
+  const UsersByName& all() const { return users_; }
   const UserInfo* named(const std::string& name) const;
   const UserInfo* with_token(const std::string& digest) const;
+  const UserInfo* with_account(const Account& account) const;
   // The user, and those of their groups that have been given rights.
   std::vector<const UserInfo*> grantees(const UserInfo& user) const;
   // The highest of those's.
   Right right_on(const UserInfo& user, TableId table) const;
-  // An empty digest stands for the cluster's own token.
-  bool is_revoked(const std::string& digest) const {
-    return !digest.empty() && with_token(digest) == nullptr;
-  }
+  // `token` is a digest, or from `name_issued_token`, or empty for the cluster's own.
+  bool is_revoked(const std::string& user, const std::string& token) const;
   // Whether the user may take only a share of the cluster's tables and loads.
   bool has_quota(const std::string& name) const {
     const UserInfo* user = named(name);
@@ -109,8 +154,10 @@ class Users {
   void remove(const std::string& name);
 
   Epoch version_;
-  std::map<std::string, UserInfo> users_;
-  std::set<std::string> retired_;
+  UsersByName users_;
+  AccountsByName retired_;
+  std::set<Account> retired_accounts_;
+  std::map<Account, std::string> names_by_account_;
   std::map<std::string, std::string> names_by_token_;
 };
 

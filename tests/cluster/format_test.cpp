@@ -59,6 +59,14 @@ std::string_view name_of(const Command& command) {
   return std::visit([](const auto& each) { return each.kName; }, command);
 }
 
+// Other tests may have put a later protocol in force, which cannot be undone.
+Bytes as_of_06(const Command& command) {
+  const auto fields = [](const auto& each) { return encode(each, kFieldsFormat); };
+  Bytes bytes = fmt::format("{} {}", name_of(command), std::visit(fields, command));
+  EXPECT_TRUE(protocol_in_force() > kFirstRollingProtocol || bytes == encode_command(command));
+  return bytes;
+}
+
 // With the line to add, if there is none.
 Bytes stored(std::string_view name, const Bytes& written) {
   const auto found = kStored.find(name);
@@ -73,7 +81,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
   std::set<std::string_view> names;
   for (const Command& command : history()) {
     names.insert(name_of(command));
-    const Bytes bytes = stored(name_of(command), encode_command(command));
+    const Bytes bytes = stored(name_of(command), as_of_06(command));
     const auto result =
         decode<CommandResult>(state.apply({state.horizon().epoch.next()}, {&bytes, 1}).front());
     // A node that could be removed would need a second JoinNode.
@@ -92,6 +100,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
            NoteTime{kTable, Epoch{5}, 6},
            FinishLoad{{LoadId{8}, 1}, kTable, {Epoch{5}, Epoch{6}}, {{NodeId{1}, Incarnation{11}}}},
            EditUser{"ann", UserInfo{.name = "ann"}, UserInfo{.name = "ann", .admin = true}},
+           UserOrder{"ann", 5, RevokeTokens{"all", "digest", true, true}},
            HoldKeys{LoadId{8}, kTable, {Key{"a"}, Key{"m"}}},
            FinishCheckedLoad{{{LoadId{8}, 1}, kTable}, {Epoch{5}, Epoch{6}}},
            UnlessHeld{FinishLoad{{LoadId{8}, 1}, kTable}},
@@ -120,7 +129,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
            WithinRoom{7, "DropTable"},
            SetMaintenance{{NodeId{1}}, Maintenance{5000, 60}, Maintenance{4000, 30}},
            MakeChange{{attempt, "ann", kTable, Right::kWrite, 9}, "DropTable"}}) {
-    names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));
+    names.insert(name_of(decode_command(stored(name_of(newer), as_of_06(newer)))));
   }
   EXPECT_EQ(names.size(), std::variant_size_v<Command>);
   ClusterState restored;
@@ -130,10 +139,10 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
 
   const Range& range = state.layout().ranges().front().second;
   const Bytes give_up =
-      encode_command(GiveUpRanges{kTable, {{range.id, range.version, KeySet(range.keys)}}});
+      as_of_06(GiveUpRanges{kTable, {{range.id, range.version, KeySet(range.keys)}}});
   state.apply({state.horizon().epoch.next()}, {&give_up, 1});
-  const std::vector purge_and_tag{encode_command(PurgeTable{kTable, Epoch{5}}),
-                                  encode_command(AddTag{"q4", "ann", 5, 6})};
+  const std::vector purge_and_tag{as_of_06(PurgeTable{kTable, Epoch{5}}),
+                                  as_of_06(AddTag{"q4", "ann", 5, 6})};
   state.apply({state.horizon().epoch.next()}, purge_and_tag);
   restored.restore({state.horizon().epoch},
                    absl::HexStringToBytes(std::string(kStored.at("state, format 3"))));
@@ -197,7 +206,7 @@ TEST(Formats, RetentionOfFormat1KeepsItsMeaning) {
 TEST(Formats, AnExpiryNeedsItsCheckedSnapshot) {
   ClusterState state;
   const auto run = [&](const Command& command) {
-    const Bytes bytes = encode_command(command);
+    const Bytes bytes = as_of_06(command);
     return decode<CommandResult>(state.apply({state.horizon().epoch.next()}, {&bytes, 1}).front());
   };
   std::ranges::for_each(history(), run);
@@ -209,7 +218,7 @@ TEST(Formats, AnExpiryNeedsItsCheckedSnapshot) {
 
 // LogMember stops the node on this. A refusal would leave it with a state of its own.
 TEST(Formats, AnEntryThatCannotBeReadIsNeverSkipped) {
-  const Bytes longer = encode_command(DropTable{kTable}) + "a new field";
+  const Bytes longer = as_of_06(DropTable{kTable}) + "a new field";
   for (const auto& [bytes, name] :
        {std::pair(Bytes("Teleport "), "'Teleport'"), std::pair(longer, "'DropTable'")}) {
     ClusterState state;

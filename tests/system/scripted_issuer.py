@@ -35,12 +35,13 @@ class Issuer(ThreadingHTTPServer):
         self.settings = {"sign_on_issuer": self.url, "sign_on_audience": AUDIENCE}
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def token(self, user, algorithm="RS256", key=None, **claims):
+    def token(self, user, algorithm="RS256", key=None, headers=None, **claims):
         """A claim of None is left out."""
         now = int(time.time())
         usual = dict(iss=self.url, aud=AUDIENCE, email=user, iat=now, exp=now + 3600)
+        usual |= dict(sub=f"id of {user}", email_verified=True)
         given = {name: value for name, value in (usual | claims).items() if value is not None}
-        return jwt.encode(given, key or self.keys.get(algorithm), algorithm)
+        return jwt.encode(given, key or self.keys.get(algorithm), algorithm, headers)
 
 
 class Pages(BaseHTTPRequestHandler):

@@ -258,15 +258,15 @@ def test_a_backup_is_refused_where_a_node_would_remove_it(cluster, tmp_path):
         assert "belongs to a node" in cluster.command("backup", place, check=False).stderr
 
 
-def test_a_user_without_a_token_gets_back_the_right_on_all_tables(start_cluster, tmp_path):
+def test_a_user_without_a_token_is_left_alone_too(start_cluster, tmp_path):
     old, new = start_cluster(1), start_cluster(1)
     for each in old, new:
         each.command("user", "add", "ann")
     old.command("grant", "ann", "read", "*")
     old.command("backup", tmp_path)
     new.command("token", "revoke", "ann", "all")
-    new.command("restore", tmp_path)
-    assert [user.rights for user in new.connect().users.list()] == [{"*": "read"}]
+    assert "ann is left alone" in new.command("restore", tmp_path).stderr
+    assert [user.rights for user in new.connect().users.list()] == [{}]
 
 
 def test_a_backup_of_a_table_that_was_made_anew_reads_its_old_layers_in_turn(

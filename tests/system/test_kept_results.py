@@ -59,6 +59,27 @@ def test_a_token_that_is_gone_gets_no_result_that_it_waited_for(start_cluster, h
     assert "person 5" in report(cluster, 0, job)["value"]
 
 
+@pytest.mark.parametrize("loss", ["while its node is down", "after the drop", None])
+def test_a_result_goes_with_the_right_to_a_table_that_is_dropped(start_cluster, loss):
+    cluster = with_table(start_cluster(3))
+    db, node = cluster.connect(), follower(cluster)
+    token = db.users.add("ann")
+    db.users.add_to_group("ann", "readers")
+    db.users.grant("group:readers", "read", "t")
+    job = finished(cluster, node, NAMES, token=token)
+    if loss == "while its node is down":
+        stop(cluster, node)
+        db.users.grant("group:readers", "none", "t")
+    db.drop_table("t")
+    cluster.up()
+    if loss == "after the drop":
+        db.users.remove_from_group("ann", "readers")
+    # This makes the log forget the group's rights on tables that have gone.
+    with_table(cluster).connect().users.grant("group:readers", "read", "t")
+    reply = all_that_comes(send(cluster, node, "GET", f"/v1/jobs/{job}/result", token=token))
+    assert (b"person 5" in reply) == (loss is None)
+
+
 def test_a_node_that_missed_a_purge_hands_out_nothing(start_cluster):
     cluster = with_table(start_cluster(4, flush_interval="200ms", replace_after="3s"))
     table, node = cluster.connect().table("t"), follower(cluster)

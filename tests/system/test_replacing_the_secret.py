@@ -4,8 +4,10 @@ import itertools
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
+from detached import ask
 from local_cluster import free_ports, wait_until
 
 import chunkwise
@@ -82,3 +84,32 @@ def test_a_rotation_fails_no_write_and_shuts_out_whoever_has_only_the_old_secret
     cluster.kill(3)
     cluster.up()
     wait_until(lambda: all(node["up"] for node in cluster.status()["nodes"]))
+
+
+def test_a_node_that_missed_the_second_step_ends_the_old_token_too(start_cluster):
+    cluster = start_cluster(3)
+    old = cluster.token
+
+    def refuses_old_token(node):
+        reply = ask(cluster, node, "POST", "/v1/users", {"name": "x", "admin": True}, token=old)
+        return reply.get("error", {}).get("code") == "Denied"
+
+    cluster.command("down")
+    cluster.command("rotate-secret")
+    first_step = (cluster.folder / "secret").read_text()
+    cluster.command("rotate-secret")
+    cluster.up()
+    cluster.kill(1)
+    (cluster.folder / "secret").write_text(first_step)
+    cluster.up()
+    assert refuses_old_token(1)
+    cluster.hang_up(1)
+    wait_until(lambda: "secrets in force" in (cluster.folder / "node2.log").read_text())
+    assert refuses_old_token(1)
+
+    # Now no node has the newest file.
+    wait_until(Path(cluster.nodes[1]["dir"], "outdated-secrets").exists)
+    cluster.kill_all()
+    cluster.up()
+    wait_until(lambda: all(node["up"] for node in cluster.status()["nodes"]))
+    assert all(map(refuses_old_token, range(3)))

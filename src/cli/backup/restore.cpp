@@ -173,6 +173,7 @@ class Restore {
     } else {
       const CatalogEntry entry = choose_backup(catalog.value_or(BackupCatalog{}), options);
       backup_ = repository_.read(entry);
+      has_all_tables_ = entry.has_all_tables;
       draft_number_ = checksum(to_text(options.tables), checksum(entry.listing.name));
       fmt::print("restoring backup {} of {}{}\n", entry.number, text_of(entry.time),
                  !entry.tag.empty()     ? ", at the tag " + text_of(entry.tag)
@@ -184,6 +185,7 @@ class Restore {
     if (options.new_name) rename_table(*options.new_name);
     // What an earlier run has staged of them stays.
     if (!options.owners.empty()) draft_number_ = checksum(to_text(owners_), draft_number_);
+    if (options.with_users) draft_number_ = checksum("users", draft_number_);
     draft_number_ = checksum_of_loads(backup_, draft_number_);
     client_ = target.connect();
     workers_.emplace(target, options.through_client);
@@ -212,9 +214,15 @@ class Restore {
       if (table.description.contains("creator") || owners_.at(name) == "") continue;
       fmt::print("  it counts toward the share of {}\n", owners_.at(name).get<std::string>());
     }
-    if (!has_users()) return;
+    if (!has_users()) {
+      if (options_.tables.empty() && !backup_.users.empty())
+        fmt::print("restored no users, as the backup has only some tables; --users brings them\n");
+      return;
+    }
     fmt::print("restored {} users; give each a new token with `chunkwise token add`\n", added);
-    if (added < backup_.users.size()) capture([&] { report_removed_users(); });
+    for (const std::string& warning : warnings_) {
+      fmt::print(stderr, "warning: {}\n", warning);
+    }
   }
 
  private:
@@ -228,19 +236,9 @@ class Restore {
     owners_ = Json{{name, owners_.front()}};
   }
 
-  bool has_users() const { return options_.tables.empty() && !backup_.users.empty(); }
-
-  void report_removed_users() {
-    std::set<Json> present;
-    for (const Json listing = client_->get("/v1/users"); const Json& user : listing.at("users")) {
-      present.insert(user.at("name"));
-    }
-    for (const Json& user : backup_.users) {
-      if (present.contains(user.at("name"))) continue;
-      fmt::print(stderr,
-                 "warning: {} is left out, as this cluster has removed a user of that name\n",
-                 text_of(user.at("name")));
-    }
+  bool has_users() const {
+    return !backup_.users.empty() &&
+           (options_.with_users || (options_.tables.empty() && has_all_tables_));
   }
 
   // So that a new stream cannot begin past them unasked.
@@ -261,7 +259,17 @@ class Restore {
     for (const Json& users :
          has_users() ? split_users(backup_.users) : std::vector<Json>(1, Json::array())) {
       const Json body = {{"users", users}, {"creators", owners_}};
-      added += client_->change("POST", path, body).at("added").get<uint64_t>();
+      const Json reply = client_->change("POST", path, body);
+      // It would give back rights that have been taken away.
+      if (!users.empty() && !reply.contains("warnings")) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "a node has an older release than this command, so nothing was restored; "
+                    "upgrade it, or give --address of one that has been upgraded");
+      }
+      added += reply.at("added").get<uint64_t>();
+      for (const Json& warning : reply.value("warnings", Json::array())) {
+        warnings_.push_back(text_of(warning));
+      }
     }
     return added;
   }
@@ -355,6 +363,8 @@ class Restore {
   Repository repository_;
   BackupListing backup_;
   Json owners_;
+  bool has_all_tables_ = true;
+  std::vector<std::string> warnings_;  // About users.
   bool is_format_1_ = false;  // Its pages get their numbers as they are sent, so it cannot go on.
   uint64_t draft_number_ = secure_random_number();
   std::unique_ptr<ApiClient> client_;

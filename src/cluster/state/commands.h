@@ -16,6 +16,7 @@
 #include "cluster/layout.h"
 #include "cluster/state/command_result.h"
 #include "cluster/stream_info.h"
+#include "cluster/user_orders.h"
 
 namespace chunkwise {
 
@@ -124,8 +125,13 @@ struct StageUsers {
   DraftId draft;
   std::map<std::string, UserInfo> users;
   std::map<TableId, std::string> creators;  // For whom the tables are to count.
+  AccountsByName removed;
 
-  CW_FIELDS(draft, users, creators)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(draft, users, creators);
+    if (archive.format() > 5) archive(removed);
+  }
 };
 
 // Drops the draft's tables, unless it has been published.
@@ -561,8 +567,8 @@ struct ChangeUsers {
   CW_FIELDS(change)
 };
 
-// Refused unless the user is still as `before`, and no user of that name has been removed. Changes
-// to others do not matter, so a crowd of these does not go round and round. None is no user.
+// Refused unless the user is still as `before`, and no user of that name has been removed. None is
+// no user. From protocol 7, UserOrder takes its place.
 struct EditUser {
   static constexpr std::string_view kName = "EditUser.5";
   std::string name;
@@ -596,7 +602,7 @@ struct ClientChange {
   // `must_be_latest`, it gets kCancelled if one has since its first attempt.
   ChangeId setting;
   bool must_be_latest = false;
-  std::string token;  // If any, the digest of one that the user must still have.
+  std::string token;  // If any, one that must not have been revoked; see Users::is_revoked.
 
   CW_FIELDS(attempt, user, table, right, note, setting, must_be_latest, token)
 };
@@ -630,15 +636,14 @@ struct WithinRoom {
   CW_FIELDS(node_memory, command)
 };
 
-using Command =
-    std::variant<JoinNode, FinishUpgrade, DrainNode, DedicateNodes, ChangeUsers, EditUser,
-                 RemoveNode, CreateTable, PresplitTable, DropTable, AddColumn, SetRetention,
-                 ExpireRecords, SplitRange, MergeRanges, MoveRange, CommitChunk, StagePage,
-                 CommitLoad, AbandonLoad, RehomeChunks, DisownChunks, Trim, RenewLease,
-                 AdvanceRetention, CommitNextLoad, PublishDraft, DiscardDraft, FinishLoad,
-                 MakeChange, EndAttempt, NoteTime, HoldKeys, FinishCheckedLoad, UnlessHeld,
-                 GiveUpRanges, SetMaintenance, AddStream, RemoveStream, AdvanceStream, AddTag,
-                 RemoveTag, AgeTag, PurgeTable, WithinRoom, StageUsers, ChangeRanges, StreamEnd>;
+using Command = std::variant<
+    JoinNode, FinishUpgrade, DrainNode, DedicateNodes, ChangeUsers, EditUser, RemoveNode,
+    CreateTable, PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
+    MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad, RehomeChunks,
+    DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad, PublishDraft, DiscardDraft,
+    FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys, FinishCheckedLoad, UnlessHeld,
+    GiveUpRanges, SetMaintenance, AddStream, RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag,
+    PurgeTable, WithinRoom, StageUsers, ChangeRanges, StreamEnd, UserOrder>;
 
 // The command, but refused unless the permit's user, if any, still has its right and its token.
 Command if_allowed(const ClientChange& permit, Command command);

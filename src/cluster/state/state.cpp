@@ -138,7 +138,7 @@ void ClusterState::run(const MakeChange& make, CommandResult& result) {
   if (change.attempt.id) result.outcome = writes_.outcomes.recall_or_refuse(change.attempt);
   if (result.outcome) return;
   layout_.users().require(change.user, change.table, change.right);
-  if (layout_.users().is_revoked(change.token)) {
+  if (layout_.users().is_revoked(change.user, change.token)) {
     throw Error(ErrorCode::kDenied, "the token was revoked while the request was under way");
   }
   std::optional<Epoch> scope;
@@ -155,7 +155,8 @@ void ClusterState::run(const MakeChange& make, CommandResult& result) {
   }
   if (!change.attempt.id) return;
   // A load may have committed before, under another id.
-  result.outcome = {result.batches.empty() ? epoch() : result.batches.front().epoch, change.note};
+  if (!result.outcome)
+    result.outcome = {result.batches.empty() ? epoch() : result.batches.front().epoch, change.note};
   writes_.outcomes.remember(change.attempt, *result.outcome, epoch());
   if (change.setting) writes_.outcomes.note_set(change, scope, epoch());
   writes_.outcomes.forget_dropped_tables(layout_);
@@ -186,7 +187,9 @@ void ClusterState::run(const ChangeUsers& command, CommandResult& /*result*/) {
   if (command.change.version != layout_.users().version()) {
     throw Error(ErrorCode::kStale, "the users have changed since epoch {}", command.change.version);
   }
-  change_layout({.users = {epoch(), command.change.users, command.change.removed}});
+  LayoutChange change{.users = command.change};
+  change.users.version = epoch();
+  change_layout(std::move(change));
 }
 
 void ClusterState::run(const EditUser& edit, CommandResult& /*result*/) {
@@ -196,11 +199,17 @@ void ClusterState::run(const EditUser& edit, CommandResult& /*result*/) {
     CW_PROBE("cluster.user_edit_overtaken");
     throw Error(ErrorCode::kStale, "the user {} has changed", edit.name);
   }
-  if (user == nullptr && layout_.users().all().size() >= kMaxUsers) {
-    throw Error(ErrorCode::kLimitExceeded, "a cluster can have {} users; remove some", kMaxUsers);
-  }
+  if (user == nullptr && layout_.users().all().size() >= kMaxUsers) throw too_many_users_error();
   change_layout({.users = edit.after ? UsersChange{epoch(), {*edit.after}}
                                      : UsersChange{epoch(), {}, {edit.name}}});
+}
+
+void ClusterState::run(const UserOrder& order, CommandResult& result) {
+  UsersPlan plan = plan_order(layout_, order);
+  if (plan.note) result.outcome = {epoch(), *plan.note};
+  if (plan.change.empty()) return;
+  plan.change.version = epoch();
+  change_layout({.users = std::move(plan.change)});
 }
 
 void ClusterState::run(const StageUsers& stage, CommandResult& /*result*/) {
@@ -208,7 +217,7 @@ void ClusterState::run(const StageUsers& stage, CommandResult& /*result*/) {
 }
 
 LayoutChange ClusterState::publication(const PublishDraft& publish) {
-  return draft_users_.publish(publish.draft, rules()(publish), layout_.users(), epoch());
+  return draft_users_.publish(publish.draft, rules()(publish), layout_, epoch());
 }
 
 void ClusterState::run(const PublishDraft& publish, CommandResult& /*result*/) {
@@ -290,7 +299,8 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
   if (auto outcome = writes_.writers.recall(batch.id, account)) return *outcome;
   if (layout_.table(batch.table) == nullptr) return {BatchFate::kNoTable};
   const Users& users = layout_.users();
-  if (!users.allows(batch.user, batch.table, Right::kWrite) || users.is_revoked(batch.token)) {
+  if (!users.allows(batch.user, batch.table, Right::kWrite) ||
+      users.is_revoked(batch.user, batch.token)) {
     return {BatchFate::kDenied};
   }
   if (batch.advance && !streams_.can_advance(*batch.advance)) return {BatchFate::kOvertaken};

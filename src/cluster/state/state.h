@@ -227,6 +227,7 @@ class ClusterState final : public StateMachine {
   void run(const CreateTable& create, CommandResult& result);
   void run(const ChangeUsers& command, CommandResult& result);
   void run(const EditUser& edit, CommandResult& result);
+  void run(const UserOrder& order, CommandResult& result);
   void run(const StageUsers& stage, CommandResult& result);
   void run(const PublishDraft& publish, CommandResult& result);
   void run(const RemoveNode& remove, CommandResult& result);

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "base/ids.h"
@@ -45,6 +46,11 @@ class Credentials {
   std::vector<std::string> proofs(std::string_view purpose, std::string_view message) const;
   bool is_proof(std::string_view proof, std::string_view purpose, std::string_view message) const;
 
+  // Whether two secrets are in force.
+  bool is_rotating() const { return secrets_.in_force.size() > 1; }
+  // As the second step of a rotation does, but not in the folder.
+  void end_older_secret() { secrets_.in_force = {secrets_.in_force.back()}; }
+
   // For an operator to compare nodes by. It tells nothing of them.
   std::string name_of_secrets() const;
   // Reads the secrets in force anew. False if they are the same.
@@ -68,6 +74,7 @@ struct ClientCredentials {
 
   std::string token;
   std::optional<Tls> tls;
+  std::function<std::string()> renew;  // If set, it gives the token for each request. Thread-safe.
 };
 
 // Takes the same time wherever the two differ.

@@ -38,6 +38,14 @@ class RealEnv final : public Env {
   void reload_secrets() {
     if (credentials_.reload_secrets()) network_.renew_connections();
   }
+  void end_older_secret() {
+    credentials_.end_older_secret();
+    network_.renew_connections();
+  }
+  // See TcpNetwork.
+  void on_ended_secret(std::function<void()> listener) {
+    network_.on_ended_secret(std::move(listener));
+  }
   size_t peer_connections() const { return network_.connections(); }
 
   Time now() const override { return std::chrono::steady_clock::now(); }

@@ -178,6 +178,9 @@ Task<Address> TcpNetwork::shake_hands(Connection& connection, bool dialled) {
     });
   };
   if (!connection.is_proved()) co_await refuse_unproved();
+  const std::string older = credentials_.proofs(purpose(!dialled), both).front();
+  const auto is_older = [&](const std::string& proof) { return secrets_match(proof, older); };
+  if (ended_secret_ && std::ranges::none_of(proofs, is_older)) ended_secret_();
   co_return std::move(greeting.address);
 }
 

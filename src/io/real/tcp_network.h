@@ -30,6 +30,8 @@ class TcpNetwork final : public Network {
   size_t connections() const { return connections_.size(); }
   // After a change of secrets. Those whose peers proved none that is still in force end at once.
   void renew_connections();
+  // It is called when a peer proves only the newer of two secrets, before any message passes.
+  void on_ended_secret(std::function<void()> listener) { ended_secret_ = std::move(listener); }
 
   const Address& address() const override { return address_; }
   bool send(const Address& to, Bytes message) override;
@@ -78,6 +80,7 @@ class TcpNetwork final : public Network {
   ClusterId cluster_;
   Duration idle_time_;
   Receiver* receiver_ = nullptr;
+  std::function<void()> ended_secret_;
   std::map<Address, Connection*> routes_;
   std::map<Address, Transfers> transfers_;
   std::map<std::string, Time> warned_;  // Of these causes, lately.

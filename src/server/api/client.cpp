@@ -95,7 +95,8 @@ HttpRequest ApiClient::make_request(std::string method, std::string target, Byte
                                     std::string_view type) const {
   auto headers = headers_;
   headers.insert({{"host", "chunkwise"},
-                  {"authorization", "Bearer " + credentials_.token},
+                  {"authorization",
+                   "Bearer " + (credentials_.renew ? credentials_.renew() : credentials_.token)},
                   {"content-type", std::string(type)}});
   return {{std::move(headers), std::move(body)}, std::move(method), std::move(target)};
 }

@@ -19,6 +19,11 @@ std::string_view token_in(std::string_view authorization) {
   return authorization.substr(token);
 }
 
+Error wrong_token_error() {
+  return {ErrorCode::kDenied,
+          "the token is wrong, or has been revoked; ask an administrator for a new one"};
+}
+
 }  // namespace
 
 Access::Access(Env& env, const Credentials& credentials, StoreNode& store,
@@ -29,44 +34,94 @@ Access::Access(Env& env, const Credentials& credentials, StoreNode& store,
       issuer_(env, settings.issuer),
       requests_per_second_(settings.user_requests_per_second) {}
 
-Task<std::optional<std::string>> Access::sign_on(std::string_view authorization, Time deadline) {
+Task<Bearer> Access::authenticate(std::string_view authorization, Time deadline, bool needs_log) {
   const std::string_view token = token_in(authorization);
-  if (!issuer_.may_have_made(token)) co_return std::nullopt;
+  if (is_root(token)) {
+    co_await hear_of_rotation(token, deadline, needs_log);
+    if (is_root(token)) co_return Bearer{std::string(kRootUser)};
+  }
   const std::string digest = digest_of(token);
-  if (users().with_token(digest) != nullptr) co_return std::nullopt;
-  co_await renew(deadline);
-  if (users().with_token(digest) != nullptr) co_return std::nullopt;
-  const SignOn claims = co_await issuer_.verify(std::string(token));
-  count_request(claims.user);
-  while (users().with_token(digest) == nullptr) {
-    if (users().is_retired(claims.user)) {
-      throw Error(ErrorCode::kDenied, "the user {} has been removed", claims.user);
-    }
-    EditUser edit{.name = claims.user};
-    if (const UserInfo* known = users().named(claims.user)) edit.before = *known;
-    edit.after = signed_on(edit.before.value_or(UserInfo{claims.user}), digest, claims);
-    Result<CommandResult> made = co_await attempt(store_.client().submit(edit, deadline));
+  if (!is_leased() || users().with_token(digest) == nullptr) co_await renew(deadline);
+  const bool is_known = users().with_token(digest) != nullptr;
+  if (!is_known && !issuer_.may_have_made(token)) throw wrong_token_error();
+  renew_ahead();
+  const Bearer bearer =
+      co_await (is_known ? admit_known(token, digest, deadline) : sign_on(token, digest, deadline));
+  const UserInfo* user = users().named(bearer.user);
+  if (user != nullptr && user->has_lapsed_groups(unix_seconds())) {
+    co_await carry_out([&] { return UserOrder{bearer.user, unix_seconds(), LapseGroups{}}; },
+                       deadline);
+  }
+  co_return bearer;
+}
+
+// A node that has missed the end of a secret learns of it from the first peer that has not.
+Task<> Access::hear_of_rotation(std::string_view token, Time deadline, bool needs_log) {
+  if (is_leased() || !credentials_.is_rotating() || !secrets_match(token, credentials_.token()))
+    co_return;
+  Result<> heard =
+      co_await attempt(renew(needs_log ? deadline : std::min(deadline, env_.now() + kAccessLease)));
+  if (needs_log && is_root(token)) heard.take();
+}
+
+Task<Bearer> Access::admit_known(std::string_view token, std::string digest, Time deadline) {
+  const UserInfo& user = *users().with_token(digest);
+  const TokenTerms terms = user.terms_of(digest);
+  if (terms.has_expired(unix_seconds())) {
+    throw Error(ErrorCode::kDenied, "the token expired at {}; {}",
+                format_unix_seconds(terms.expires),
+                terms.issued != 0 ? "sign on again" : "ask an administrator for a new one");
+  }
+  count_request(user.name);
+  const Bearer bearer{user.name, digest, terms.issued, terms.expires};
+  // It signed on before the log could keep accounts.
+  if (terms.issued != 0 && !user.account && takes_orders(layout())) {
+    const BindAccount bind{Issuer::account_in(token), digest};
+    co_await carry_out([&] { return UserOrder{bearer.user, unix_seconds(), bind}; }, deadline);
+  }
+  co_return bearer;
+}
+
+Task<Bearer> Access::sign_on(std::string_view token, std::string digest, Time deadline) {
+  SignOn claims = co_await issuer_.verify(std::string(token));
+  claims.digest = digest;
+  Bearer bearer{"", digest, claims.issued, claims.expires, /*has_signed_on=*/true};
+  co_await carry_out(
+      [&] {
+        SignOn known = claims;
+        if (!takes_orders(layout())) known.account = {};
+        const std::string user = user_signing_on(layout(), known);
+        if (std::exchange(bearer.user, user) != user) count_request(user);
+        return UserOrder{user, unix_seconds(), std::move(known)};
+      },
+      deadline);
+  co_return bearer;
+}
+
+Task<> Access::carry_out(std::function<UserOrder()> order, Time deadline) {
+  if (plan_order(layout(), order()).change.empty()) co_return;
+  co_await store_.wait_for_seeds(deadline);
+  while (const std::optional<Command> command = command_for(layout(), order()).command) {
+    Result<CommandResult> made = co_await attempt(store_.client().submit(*command, deadline));
     // The request itself has changed nothing yet, so its own outcome is not in doubt.
     if (!made && made.error().code() != ErrorCode::kStale &&
         made.error().code() != ErrorCode::kOutcomeUnknown) {
       made.take();
     }
     co_await renew(deadline);
+    if (made) co_return;
   }
-  co_return claims.user;
 }
 
-Task<std::string> Access::authenticate(std::string_view authorization, Time deadline) {
-  std::string user = co_await identify(authorization, deadline);
-  if (user == kRootUser) co_return user;
-  const TokenTerms terms = users().named(user)->terms_of(digest_in(authorization));
-  if (terms.has_expired(unix_seconds())) {
-    throw Error(ErrorCode::kDenied, "the token expired at {}; {}",
-                format_unix_seconds(terms.expires),
-                terms.issued != 0 ? "sign on again" : "ask an administrator for a new one");
+Task<> Access::confirm(const Bearer& bearer, std::string_view authorization, Time deadline) {
+  if (bearer.issued == 0) {
+    co_await identify(authorization, deadline);
+    co_return;
   }
-  count_request(user);
-  co_return user;
+  co_await keep_current(bearer.user, deadline);
+  if (users().is_revoked(bearer.user, name_issued_token(bearer.digest, bearer.issued)))
+    throw wrong_token_error();
+  renew_ahead();
 }
 
 Task<std::string> Access::identify(std::string_view authorization, Time deadline) {
@@ -76,10 +131,7 @@ Task<std::string> Access::identify(std::string_view authorization, Time deadline
   const std::string digest = digest_of(token);
   if (!is_leased() || users().with_token(digest) == nullptr) co_await renew(deadline);
   const UserInfo* user = users().with_token(digest);
-  if (user == nullptr) {
-    throw Error(ErrorCode::kDenied,
-                "the token is wrong, or has been revoked; ask an administrator for a new one");
-  }
+  if (user == nullptr) throw wrong_token_error();
   renew_ahead();
   co_return user->name;
 }
@@ -88,7 +140,7 @@ Task<bool> Access::is_in_doubt(std::string_view authorization) {
   const Result<std::string> user =
       co_await attempt(identify(authorization, env_.now() + kAccessLease));
   if (user.ok() || user.error().code() != ErrorCode::kUnavailable) co_return false;
-  const std::string digest = digest_in(authorization);
+  const std::string digest = digest_of(token_in(authorization));
   const UserInfo* known = users().with_token(digest);
   co_return known != nullptr && !known->terms_of(digest).has_expired(unix_seconds());
 }
@@ -128,9 +180,9 @@ std::string Access::digest_of(std::string_view token) const {
   return credentials_.sign("user token", token);
 }
 
-std::string Access::digest_in(std::string_view authorization) const {
-  const std::string_view token = token_in(authorization);
-  return is_root(token) ? "" : digest_of(token);
+std::string Access::name_for_log(const Bearer& bearer) const {
+  if (bearer.issued == 0 || !takes_orders(layout())) return bearer.digest;
+  return name_issued_token(bearer.digest, bearer.issued);
 }
 
 bool Access::is_root(std::string_view token) const {

@@ -12,18 +12,29 @@ namespace chunkwise {
 
 inline constexpr Duration kAccessLease = 1s;
 
+// Whose token a request has.
+struct Bearer {
+  std::string user;
+  std::string digest;  // Empty for the cluster's own.
+  int64_t issued = 0;  // These two as in TokenTerms.
+  int64_t expires = 0;
+  bool has_signed_on = false;  // With this request.
+};
+
 class Access {
  public:
   Access(Env& env, const Credentials& credentials, StoreNode& store,
          const ServerSettings& settings);
 
-  // Puts a token of the sign-on issuer in the log, if it is not there. It is then one of its user's
-  // like any other. Returns that user's name if it did, and throws as the next does.
-  Task<std::optional<std::string>> sign_on(std::string_view authorization, Time deadline);
-  // The user's name. Throws kDenied, kLimitExceeded for a user who asks too often, or kUnavailable
-  // if the lease cannot be renewed by the deadline.
-  Task<std::string> authenticate(std::string_view authorization, Time deadline);
-  // The same, for a request that has been admitted. Its token may have expired since.
+  // A token of the sign-on issuer is put in the log, if it is not there. Throws kDenied,
+  // kLimitExceeded for a user who asks too often, or kUnavailable if the lease cannot be renewed by
+  // the deadline. A token whose secret is being rotated out needs the lease too, if the request
+  // `needs_log`.
+  Task<Bearer> authenticate(std::string_view authorization, Time deadline, bool needs_log);
+  // Throws kDenied if the token has been revoked since. It may have expired.
+  Task<> confirm(const Bearer& bearer, std::string_view authorization, Time deadline);
+  // The user's name, if the token is in the log now, expired or not. Throws kDenied or
+  // kUnavailable.
   Task<std::string> identify(std::string_view authorization, Time deadline);
   // Whether the token was a user's when this node last knew, and the lease cannot be renewed now.
   Task<bool> is_in_doubt(std::string_view authorization);
@@ -41,8 +52,8 @@ class Access {
 
   // What the log keeps in place of a token.
   std::string digest_of(std::string_view token) const;
-  // That of a request which has been authenticated. None for the cluster's own token.
-  std::string digest_in(std::string_view authorization) const;
+  // By which the log can tell at a commit whether it has been revoked.
+  std::string name_for_log(const Bearer& bearer) const;
 
  private:
   struct Allowance {
@@ -50,9 +61,15 @@ class Access {
     Time counted;
   };
 
-  const Users& users() const { return store_.view().layout().users(); }
+  const Layout& layout() const { return store_.view().layout(); }
+  const Users& users() const { return layout().users(); }
   bool is_leased() const { return current_at_ && env_.now() - *current_at_ < kAccessLease; }
   bool is_root(std::string_view token) const;
+  Task<> hear_of_rotation(std::string_view token, Time deadline, bool needs_log);
+  Task<Bearer> admit_known(std::string_view token, std::string digest, Time deadline);
+  Task<Bearer> sign_on(std::string_view token, std::string digest, Time deadline);
+  // `order` is called for each try.
+  Task<> carry_out(std::function<UserOrder()> order, Time deadline);
   Task<> renew(Time deadline);
   void renew_ahead();
   void count_request(const std::string& user);

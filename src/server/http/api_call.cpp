@@ -147,8 +147,7 @@ Task<> ApiCall::check_right(const TableInfo& table) const {
 }
 
 Task<> ApiCall::confirm_access() const {
-  co_await context.access.identify(request.header("authorization"),
-                                   std::max(deadline(), context.env.now() + kAccessLease));
+  co_await confirm_token(std::max(deadline(), context.env.now() + kAccessLease));
   if (checked_table_) context.store.view().layout().users().require(user, checked_table_, right);
 }
 
@@ -238,10 +237,6 @@ void ApiCall::require_joined() const {
   if (context.joined) return;
   throw Error(ErrorCode::kUnavailable, "{} has not joined its cluster yet, and {}",
               context.env.address(), context.store.trouble());
-}
-
-std::string ApiCall::token_digest() const {
-  return context.access.digest_in(request.header("authorization"));
 }
 
 Task<ChangeOutcome> ApiCall::commit_once(Act act) {

@@ -94,6 +94,10 @@ class ApiCall {
   // Throws kDenied unless the user has the route's right on it, as do the next two. They throw
   // kUnavailable for a read, write or job while the node has a missed purge of it to do.
   Task<> check_right(const TableInfo& table) const;
+  // Throws kDenied if the token has been revoked since the request was admitted.
+  Task<> confirm_token(Time deadline) const {
+    return context.access.confirm(bearer, request.header("authorization"), deadline);
+  }
   // Throws kDenied if the token, or the right on the table that it has checked, has gone since.
   Task<> confirm_access() const;
   // With the parameter `id` it must be that very table, and this one then finds drafts too.
@@ -115,8 +119,8 @@ class ApiCall {
 
   // Which attempt of what change the request is. A body that has been taken does not count.
   ChangeAttempt change_attempt() const;
-  // Of the request's token; empty for the cluster's own.
-  std::string token_digest() const;
+  // The request's token, for the log to check; empty for the cluster's own.
+  std::string token_digest() const { return context.access.name_for_log(bearer); }
   bool says_when_it_began() const { return !request.header("chunkwise-began").empty(); }
   // For `act`: says what the change sets, so that a copy whose client has given up cannot undo a
   // later change of it. A table goes by its name, since its id changes when a save fills it. A
@@ -161,6 +165,7 @@ class ApiCall {
   HttpRequest request;
   const std::string subject;  // What the path names: a table, a user or a job.
   std::string user;
+  Bearer bearer;
   std::string address;  // The client's, without its port.
   Right right = Right::kAdmin;
   Bytes audited_body;

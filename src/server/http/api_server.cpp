@@ -100,7 +100,7 @@ std::string action_of(const ApiRoute& route, const ApiCall& call) {
 }
 
 std::string token_id_of(const ApiCall& call) {
-  return call.token_digest().substr(0, kTokenIdDigits);
+  return call.bearer.digest.substr(0, kTokenIdDigits);
 }
 
 Json event_of(const ApiRoute& route, const ApiCall& call, unsigned status) {
@@ -240,11 +240,13 @@ Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
     co_return;
   }
   if (route.need != Need::kNothing || connection.body_size() > 0) {
-    const std::string_view authorization = call.request.header("authorization");
-    if (const auto user = co_await context_.access.sign_on(authorization, call.deadline())) {
-      context_.tallies.count({*user, "", "sign on", call.address, token_id_of(call)}, 0);
-    }
-    call.user = co_await context_.access.authenticate(authorization, call.deadline());
+    const bool needs_log =
+        route.method == "GET" ? route.hands_out_data() : route.handler != routes::trust_disks;
+    call.bearer = co_await context_.access.authenticate(call.request.header("authorization"),
+                                                        call.deadline(), needs_log);
+    call.user = call.bearer.user;
+    if (call.bearer.has_signed_on)
+      context_.tallies.count({call.user, "", "sign on", call.address, token_id_of(call)}, 0);
     call.client.identify(call.user);
   }
   if (route.need == Need::kAdmin)
@@ -261,7 +263,7 @@ Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
     call.client.hold(0);  // No such route reads it, and some wait for days.
   }
   // The body may have come long after the head.
-  co_await context_.access.identify(call.request.header("authorization"), call.deadline());
+  co_await call.confirm_token(call.deadline());
 }
 
 }  // namespace chunkwise

@@ -15,6 +15,8 @@ struct IssuerSettings {
   std::string user_claim = "email";
   std::string groups_claim = "groups";
   std::string ca_file;
+  std::string domains;
+  bool trusts_emails = false;
 
   void declare(Settings& settings);
   // Throws kInvalidInput.
@@ -27,7 +29,9 @@ class Issuer {
 
   // Whether there is an issuer, and the token has the form of one of its own.
   bool may_have_made(std::string_view token) const;
-  // Throws kDenied, or kUnavailable if the issuer's keys are not to be had.
+  // For a token that was verified when it was put in the log.
+  static Account account_in(std::string_view token);
+  // Without the digest. Throws kDenied, or kUnavailable if the issuer's keys are not to be had.
   Task<SignOn> verify(std::string token);
 
  private:

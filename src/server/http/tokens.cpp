@@ -4,7 +4,6 @@
 #include <absl/time/clock.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/error.h"
 
@@ -13,11 +12,7 @@ namespace {
 
 constexpr size_t kMaxUserNameBytes = 64;
 constexpr size_t kMaxGroupNameBytes = 200;
-
-void drop(UserInfo& user, const std::string& digest) {
-  user.tokens.erase(digest);
-  user.terms.erase(digest);
-}
+constexpr size_t kMaxSubjectBytes = 255;
 
 }  // namespace
 
@@ -60,76 +55,36 @@ void validate_grantee(const std::string& name) {
   group_named(name.substr(kGroupPrefix.size()));
 }
 
-void add_token_to(UserInfo& user, const std::string& digest, std::string label, TokenTerms terms) {
-  if (user.tokens.size() >= kMaxTokensPerUser) {
-    auto spare = user.terms | std::views::filter([&, now = unix_seconds()](const auto& token) {
-                   const TokenTerms& old = token.second;
-                   return old.has_expired(now) || (old.issued != 0 && terms.issued != 0);
-                 });
-    const auto first =
-        std::ranges::min_element(spare, {}, [](const auto& token) { return token.second.expires; });
-    if (first == spare.end()) {
-      throw Error(ErrorCode::kLimitExceeded, "a user can have {} tokens; revoke some",
-                  kMaxTokensPerUser);
-    }
-    drop(user, std::string(first->first));
-  }
-  user.tokens.emplace(digest, std::move(label));
-  user.terms.emplace(digest, std::move(terms));
+void validate_subject(const std::string& subject) {
+  if (!subject.empty() && subject.size() <= kMaxSubjectBytes) return;
+  throw Error(ErrorCode::kInvalidInput, "a subject has 1 to {} bytes", kMaxSubjectBytes);
 }
 
-UserInfo signed_on(UserInfo user, const std::string& digest, const SignOn& sign_on) {
-  if (sign_on.issued <= user.revoked_through) {
-    throw Error(ErrorCode::kDenied, "the sign-on token has been revoked; sign on again");
-  }
-  add_token_to(user, digest, "sign-on", {.expires = sign_on.expires, .issued = sign_on.issued});
-  if (sign_on.issued >= user.groups_issued) {
-    user.issued_groups = sign_on.groups;
-    user.groups_issued = sign_on.issued;
-  }
-  return user;
+void require_accounts(const Layout& layout) {
+  if (takes_orders(layout)) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "this cluster cannot keep users' accounts until its upgrade is finished; run "
+              "`chunkwise finish-upgrade` first");
 }
 
-std::vector<UserInfo> revoked(const Users& users, const Revocation& revocation) {
-  const bool takes_all = revocation.id == "all";
-  std::vector<std::string> ending;
-  for (const auto& [digest, label] : users.named(revocation.user)->tokens) {
-    if (takes_all || digest.substr(0, kTokenIdDigits) == revocation.id) ending.push_back(digest);
+UserCommand command_for(const Layout& layout, const UserOrder& order) {
+  if (takes_orders(layout)) return {order};
+  auto [change, note] = plan_order(layout, order);
+  if (change.empty()) return {std::nullopt, note};
+  const UserInfo* known = layout.users().named(order.user);
+  const auto is_the_user = [&](const UserInfo& user) { return user.name == order.user; };
+  // An administrator's token may be making one for any user.
+  const bool needs_all_users =
+      !std::ranges::all_of(change.users, is_the_user) ||
+      (std::holds_alternative<RevokeTokens>(order.what) && (known == nullptr || known->admin));
+  if (needs_all_users) {
+    change.version = layout.users().version();
+    return {ChangeUsers{std::move(change)}, note};
   }
-  if (ending.empty() && !takes_all) {
-    throw Error(ErrorCode::kInvalidInput,
-                "{} has no token with that id; `chunkwise token list` shows the ids",
-                revocation.user);
-  }
-  std::multimap<std::string, std::string> made;
-  for (const auto& [name, user] : users.all()) {
-    for (const auto& [digest, terms] : user.terms) {
-      if (revocation.keeps_made || digest == revocation.asker) continue;
-      // Its maker may have expired, and been dropped.
-      if (takes_all && terms.maker == revocation.user) ending.push_back(digest);
-      made.emplace(terms.made_with, digest);
-    }
-  }
-  std::map<std::string, UserInfo> changed;
-  const auto edited = [&](const UserInfo& user) -> UserInfo& {
-    return changed.try_emplace(user.name, user).first->second;
-  };
-  while (!ending.empty()) {
-    const std::string digest = ending.back();
-    ending.pop_back();
-    UserInfo& user = edited(*users.with_token(digest));
-    user.revoked_through = std::max(user.revoked_through, user.terms_of(digest).issued);
-    drop(user, digest);
-    while (auto child = made.extract(digest)) {
-      ending.push_back(child.mapped());
-    }
-  }
-  if (takes_all) {
-    int64_t& through = edited(*users.named(revocation.user)).revoked_through;
-    through = std::max(through, unix_seconds());
-  }
-  const auto after = changed | std::views::values;
-  return {after.begin(), after.end()};
+  EditUser edit{order.user};
+  if (known != nullptr) edit.before = *known;
+  if (!change.users.empty()) edit.after = std::move(change.users.front());
+  return {std::move(edit), note};
 }
 
 }  // namespace chunkwise

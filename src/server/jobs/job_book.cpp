@@ -85,6 +85,7 @@ JobBook::JobBook(Env& env, StoreNode& store, JobService& jobs, Access& access, A
     return Empty{};
   });
   listening_ = view_.listen([this](const LayoutChange* change) {
+    if (change != nullptr && !change->removed_tables.empty()) note_last_readers(*change);
     const Epoch purge = view_.layout().last_purge();
     if (std::exchange(last_purge_, purge) >= purge && change != nullptr && !change->users.version)
       return;
@@ -483,6 +484,32 @@ Task<> JobBook::tend() {
   }
 }
 
+// The log forgets the rights on a dropped table in time, and nobody can lower them meanwhile.
+void JobBook::note_last_readers(const LayoutChange& change) {
+  const Users& users = view_.layout().users();
+  for (const auto& [id, job] : all_) {
+    const UserInfo* user = users.named(job->summary.user);
+    for (const TableId table : job->tables) {
+      if (user == nullptr || std::ranges::count(change.removed_tables, table) == 0) continue;
+      // A table that takes an empty one's place has its rights.
+      const TableId heir = change.tables.empty() ? table : change.tables.front().id;
+      for (const UserInfo* grantee : users.grantees(*user)) {
+        if (grantee->rights.contains(heir)) job->last_readers.emplace(table, grantee->name);
+      }
+    }
+  }
+}
+
+bool JobBook::may_read(const JobEntry& job, TableId table) const {
+  if (access_.right_on(job.summary.user, table) >= Right::kRead) return true;
+  const Users& users = view_.layout().users();
+  const UserInfo* user = users.named(job.summary.user);
+  const auto [first, last] = job.last_readers.equal_range(table);
+  return user != nullptr && std::any_of(first, last, [&](const auto& reader) {
+           return std::ranges::count(users.grantees(*user), reader.second, &UserInfo::name) > 0;
+         });
+}
+
 // A result is the table's data too, so it goes with the right to read it, and with a purge.
 std::optional<Error> JobBook::ban_on(const JobEntry& job) const {
   if (job.is_stub || !view_.epoch()) return std::nullopt;
@@ -494,7 +521,7 @@ std::optional<Error> JobBook::ban_on(const JobEntry& job) const {
     const TableInfo* const table = layout.table(id);
     if (layout.is_purged(snapshot, id))
       return table == nullptr ? table_dropped_error() : purged_error(*table, snapshot);
-    is_forbidden |= table != nullptr && access_.right_on(user, id) < Right::kRead;
+    is_forbidden |= !may_read(job, id);
   }
   if (!is_forbidden) return std::nullopt;
   return Error(ErrorCode::kCancelled,

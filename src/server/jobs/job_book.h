@@ -90,6 +90,8 @@ class JobBook {
   // What may be shown of a job that has ended: itself, or its stub. Throws kUnavailable.
   Task<JobPtr> clear_to_leave(JobPtr job);
   void enforce_ban(const JobPtr& job);
+  void note_last_readers(const LayoutChange& change);
+  bool may_read(const JobEntry& job, TableId table) const;
 
   JobSummary summarize(const JobEntry& job) const;
   Task<JobDetails> describe(JobName name);

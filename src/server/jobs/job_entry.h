@@ -63,6 +63,8 @@ struct JobEntry {
 
   JobSummary summary;
   std::vector<TableId> tables;  // That it may read.
+  // Of those that this node saw dropped: who had a right on each then, its user or a group.
+  std::multimap<TableId, std::string> last_readers;
   std::shared_ptr<const JobRequest> request;
   std::shared_ptr<JobProgress> progress;
   std::weak_ptr<const PrintedSoFar> printed;  // While it runs here.

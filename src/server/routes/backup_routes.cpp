@@ -48,44 +48,6 @@ Bytes as_one_page(const Schema& schema, std::vector<RecordBatch> pages) {
   return encode_backup_page(schema, pages.front());
 }
 
-using TableIds = std::map<std::string, TableId>;
-
-UserInfo parse_user(const TableIds& tables, const Json& json) {
-  const JsonObject fields(json, {"name", "admin", "rights", "tokens", "groups"});
-  UserInfo user{.name = fields.text("name"), .admin = fields.flag("admin", false)};
-  validate_grantee(user.name);
-  for (const std::string& group : fields.texts("groups").value_or(std::vector<std::string>())) {
-    user.groups.insert(group_named(group));
-  }
-  for (const auto& [name, value] : fields.require("rights", Json::value_t::object).items()) {
-    const Right right = parse_right(value.is_string() ? value.get<std::string>() : "");
-    if (name == "*") user.on_all_tables = right;
-    if (const auto table = tables.find(name); table != tables.end()) {
-      user.rights[table->second] = right;
-    }
-  }
-  return user;
-}
-
-StageUsers parse_users(const TableIds& tables, std::string_view text) {
-  const JsonObject body = parse_long_json(text, {"users", "creators"});
-  StageUsers stage;
-  for (const Json& json : body.require("users", Json::value_t::array)) {
-    if (stage.users.size() == kMaxUsers) throw too_many_users_error();
-    const UserInfo user = parse_user(tables, json);
-    stage.users[user.name] = user;
-  }
-  if (const Json* creators = body.find("creators", Json::value_t::object)) {
-    for (const auto& [name, creator] : creators->items()) {
-      if (!creator.is_string())
-        throw Error(ErrorCode::kInvalidInput, "the values of 'creators' must be users' names");
-      if (!tables.contains(name)) throw table_dropped_error();
-      if (creator != "") validate_user_name(stage.creators[tables.at(name)] = creator);
-    }
-  }
-  return stage;
-}
-
 // With the versions of their columns.
 std::map<TableId, uint64_t> published_tables(const Layout& layout) {
   std::map<TableId, uint64_t> tables;
@@ -172,14 +134,7 @@ Task<HttpResponse> begin_backup(ApiCall& call) {
     }
     return json;
   });
-  co_await backup.add("users", keys_of(view.layout().users().all()), [&](const std::string& name) {
-    const UserInfo* user = view.layout().users().named(name);
-    if (user == nullptr) return Json();
-    Json json = describe_user(view.layout(), *user);
-    json.erase("tokens");
-    json.erase("sign_on_groups");
-    return json;
-  });
+  co_await list_users_for_backup(call, backup);
   co_return backup.finish();
 }
 
@@ -311,36 +266,6 @@ Task<HttpResponse> import_page(ApiCall& call) {
       store.stage_load(load, table.id, number, std::move(page), call.deadline(), kind, call.user,
                        call.token_digest()));
   co_return json_response({{"records", records}});
-}
-
-// They get no tokens. If the draft has tables, they appear only with those.
-Task<HttpResponse> import_users(ApiCall& call) {
-  StoreNode& store = call.context.store;
-  co_await store.client().refresh(call.deadline());
-  const DraftId draft = call.text("draft").empty() ? DraftId{} : call.draft(call.text("draft"));
-  TableIds tables;
-  for (const auto& [id, table] : store.view().layout().tables()) {
-    if (table.draft == draft) tables.emplace(table.name, id);
-  }
-  const bool is_staged = draft && !tables.empty();
-  StageUsers wanted = co_await call.take_body(
-      [tables = std::move(tables)](const Bytes& body) { return parse_users(tables, body); });
-  wanted.draft = draft;
-  const ChangeOutcome outcome =
-      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
-        const Users& known = store.view().layout().users();
-        std::vector<UserInfo> users = users_to_import(known, wanted.users, draft != DraftId{});
-        change.right = Right::kAdmin;
-        change.note = users.size();
-        std::optional<Command> command;
-        if (is_staged) {
-          command = wanted;
-        } else if (!users.empty()) {
-          command = ChangeUsers{{.version = known.version(), .users = std::move(users)}};
-        }
-        co_return co_await call.make_change(change, std::move(command));
-      });
-  co_return json_response({{"added", outcome.note}});
 }
 
 }  // namespace chunkwise::routes

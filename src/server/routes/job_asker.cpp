@@ -37,7 +37,7 @@ Error JobAsker::for_client(const Error& error) const {
 Task<> JobAsker::check_asker() const {
   Access& access = call_.context.access;
   const Time deadline = call_.context.env.now() + kPatience;
-  co_await access.identify(call_.request.header("authorization"), deadline);
+  co_await call_.confirm_token(deadline);
   if (name_.admin) co_await access.require_admin(call_.user, deadline);
 }
 

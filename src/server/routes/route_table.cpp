@@ -32,9 +32,10 @@ constexpr ApiRoute kRoutes[] = {
 
     {"GET", "/v1/users", routes::list_users, kUser},
     {"POST", "/v1/users", routes::add_user, kAdmin, kAudited},
-    {"DELETE", "/v1/users/*", routes::remove_user, kAdmin, kAudited},
+    {"DELETE", "/v1/users/*", routes::remove_user, kAdmin, kAudited, "keep_made"},
     {"POST", "/v1/users/*/tokens", routes::add_token, kUser, kAudited},
     {"POST", "/v1/users/*/revoke", routes::revoke_token, kUser, kAudited},
+    {"POST", "/v1/users/*/account", routes::bind_account, kAdmin, kAudited},
     {"POST", "/v1/users/*/groups", routes::set_group, kAdmin, kAudited},
     {"POST", "/v1/users/*/grant", routes::grant, kUser, kAudited},
     {"GET", "/v1/audit", routes::read_audit, kUser, kQuiet, "user table limit source"},

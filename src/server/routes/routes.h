@@ -48,7 +48,6 @@ Task<HttpResponse> save_layer(ApiCall& call);
 Task<HttpResponse> restore_page(ApiCall& call);
 Task<HttpResponse> cut_table(ApiCall& call);
 Task<HttpResponse> import_page(ApiCall& call);
-Task<HttpResponse> import_users(ApiCall& call);
 
 // stream_routes.cpp
 Task<std::map<StreamId, StreamInfo>> ask_streams(const ApiCall& call, Time deadline);
@@ -100,13 +99,19 @@ Inquiry listing_asked_for(const ApiCall& call, Topic topic);
 // audit_routes.cpp
 Task<HttpResponse> read_audit(ApiCall& call);
 
+// user_backup_routes.cpp
+Task<> list_users_for_backup(const ApiCall& call, Listing& backup);
+Task<HttpResponse> import_users(ApiCall& call);
+
 // user_routes.cpp
+Json describe_account(const Account& account);
 Json describe_user(const Layout& layout, const UserInfo& user);
 Task<HttpResponse> list_users(ApiCall& call);
 Task<HttpResponse> add_user(ApiCall& call);
 Task<HttpResponse> remove_user(ApiCall& call);
 Task<HttpResponse> add_token(ApiCall& call);
 Task<HttpResponse> revoke_token(ApiCall& call);
+Task<HttpResponse> bind_account(ApiCall& call);
 Task<HttpResponse> set_group(ApiCall& call);
 Task<HttpResponse> grant(ApiCall& call);
 

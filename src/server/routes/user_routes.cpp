@@ -10,32 +10,8 @@ constexpr int64_t kSecondsInDay = 86'400;
 constexpr size_t kMaxLabelBytes = 200;
 constexpr std::string_view kAllTables = "*";
 
-// Changes the user, who is None if there is none.
-using Edit = std::function<void(std::optional<UserInfo>&)>;
-
 const Layout& layout_of(const ApiCall& call) {
   return call.context.store.view().layout();
-}
-
-Error no_user_error(const std::string& name) {
-  return {ErrorCode::kInvalidInput, "there is no user '{}'", name};
-}
-
-UserInfo& existing(std::optional<UserInfo>& user, const std::string& name) {
-  if (!user) throw no_user_error(name);
-  return *user;
-}
-
-// Only administrators may name a group that nobody is in, since each takes a user's place.
-UserInfo new_group(const ApiCall& call) {
-  const auto is_in_it = [&](const auto& user) {
-    return user.second.groups.contains(call.subject) ||
-           user.second.issued_groups.contains(call.subject);
-  };
-  if (call.is_admin() || std::ranges::any_of(layout_of(call).users().all(), is_in_it)) {
-    return {.name = call.subject};
-  }
-  throw Error(ErrorCode::kInvalidInput, "no user is in '{}'", call.subject);
 }
 
 Json names_of_groups(const std::set<std::string>& groups) {
@@ -50,31 +26,12 @@ Json expiry_of(const TokenTerms& terms) {
   return terms.expires != 0 ? Json(format_unix_seconds(terms.expires)) : Json();
 }
 
-// None if the edit changes nothing.
-std::optional<Command> plan_change(const Layout& layout, const std::string& name,
-                                   const Edit& edit) {
-  std::optional<UserInfo> before;
-  if (const UserInfo* found = layout.users().named(name)) before = *found;
-  std::optional<UserInfo> after = before;
-  edit(after);
-  if (after == before) return std::nullopt;
-  if (!after) return EditUser{name, before, after};
-  if (!before && layout.users().is_retired(name)) {
-    throw Error(ErrorCode::kInvalidInput,
-                "a removed user was called '{}', and a new one would see that user's jobs; choose "
-                "another name",
-                name);
-  }
-  std::erase_if(after->rights, [&](const auto& right) {
-    return right.second == Right::kNone || layout.table(right.first) == nullptr;
-  });
-  return EditUser{name, before, after};
-}
-
-Task<ChangeOutcome> edit_user(const ApiCall& call, ClientChange change, std::string name,
-                              Edit edit) {
-  validate_user_name(name);
-  co_return co_await call.make_change(std::move(change), plan_change(layout_of(call), name, edit));
+Task<ChangeOutcome> give_order(const ApiCall& call, ClientChange change, std::string user,
+                               decltype(UserOrder::what) what) {
+  std::holds_alternative<SetRight>(what) ? validate_grantee(user) : validate_user_name(user);
+  auto [command, note] = command_for(layout_of(call), {user, unix_seconds(), std::move(what)});
+  change.note = note.value_or(change.note);
+  co_return co_await call.make_change(std::move(change), std::move(command));
 }
 
 // When this returns, no node goes by what was there before.
@@ -91,7 +48,7 @@ struct NewToken {
                           .substr(0, kTokenDigits)),
         digest(call.context.access.digest_of(token)) {}
 
-  void give_to(UserInfo& user, const JsonObject& body) const {
+  GiveToken order_for(const std::string& user, const JsonObject& body) const {
     const std::string label = body.text("label", "");
     const uint64_t days = body.count("days", kUsualTokenDays);
     if (label.size() > kMaxLabelBytes) {
@@ -101,12 +58,12 @@ struct NewToken {
       throw Error(ErrorCode::kInvalidInput, "a token lasts up to {} days, or for ever with 0",
                   kMostTokenDays);
     }
-    TokenTerms terms{.maker = call.user, .made_with = call.token_digest()};
+    TokenTerms terms{.maker = call.user, .made_with = call.bearer.digest};
     if (days > 0) terms.expires = unix_seconds() + static_cast<int64_t>(days) * kSecondsInDay;
     // Or else whoever had a token could keep it for ever.
-    const int64_t most = user.terms_of(terms.made_with).expires;
+    const int64_t most = user == call.user ? call.bearer.expires : 0;
     if (most != 0 && (days == 0 || terms.expires > most)) terms.expires = most;
-    add_token_to(user, digest, label, terms);
+    return {digest, label, terms};
   }
 
   HttpResponse response(const std::string& name) const {
@@ -129,7 +86,71 @@ Task<> require_self_or_admin(const ApiCall& call, ClientChange& change) {
   change.right = Right::kAdmin;
 }
 
+// Release 0.5 kept no chain from a token to those that it came from, and 0.6 none past one that
+// had gone.
+bool is_traced(const Users& users, const UserInfo& user, const std::string& digest) {
+  const auto terms = user.terms.find(digest);
+  if (terms == user.terms.end()) return false;
+  return terms->second.made_with.empty() || users.with_token(terms->second.made_with) != nullptr;
+}
+
+// Of those that `subject` may have made.
+size_t count_untraced(const Users& users, const UserInfo& subject) {
+  size_t count = 0;
+  for (const auto& [name, user] : users.all()) {
+    if (!subject.admin && name != subject.name) continue;
+    for (const auto& [digest, label] : user.tokens) {
+      count += is_traced(users, user, digest) ? 0 : 1;
+    }
+  }
+  return count;
+}
+
+// Answers with how many tokens it has ended, and what it could not end.
+Task<HttpResponse> revoke(ApiCall& call, RevokeTokens order) {
+  order.asker = call.bearer.digest;
+  UserInfo subject{call.subject, /*admin=*/true};  // A removed user may have been one.
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        co_await require_self_or_admin(call, change);
+        if (order.removes_user) change.right = Right::kAdmin;
+        if (const UserInfo* known = layout_of(call).users().named(call.subject))
+          subject.admin = known->admin;
+        co_return co_await give_order(call, change, call.subject, order);
+      });
+  const Revoked revoked = Revoked::from_note(outcome.note);
+  std::vector<std::string> left;
+  if (revoked.has_spared_asker) {
+    left.push_back(fmt::format(
+        "the token that asked ({}) came from one that has ended, and stays with those made with it",
+        order.asker.substr(0, kTokenIdDigits)));
+  }
+  const size_t unknown = count_untraced(layout_of(call).users(), subject);
+  if (unknown > 0 && !order.keeps_made) {
+    left.push_back(fmt::format(
+        "an earlier release did not record where {} of the remaining tokens came from; `chunkwise "
+        "token list` shows them as not traced",
+        unknown));
+  }
+  if (subject.admin) {
+    left.push_back(fmt::format(
+        "any users, accounts, rights and streams that {0} has added stay; `chunkwise audit --user "
+        "{0}` shows them",
+        call.subject));
+  }
+  const UserInfo* user = layout_of(call).users().named(call.subject);
+  if (user != nullptr && (user->account || user->groups_issued != 0)) {
+    left.push_back(fmt::format("{} can sign on again while the issuer lets them", call.subject));
+  }
+  co_await outlast_leases(call);
+  co_return json_response({{"revoked", revoked.tokens}, {"left", left}});
+}
+
 }  // namespace
+
+Json describe_account(const Account& account) {
+  return {{"issuer", account.issuer}, {"subject", account.subject}};
+}
 
 Json describe_user(const Layout& layout, const UserInfo& user) {
   Json json = {{"name", user.name},
@@ -137,7 +158,10 @@ Json describe_user(const Layout& layout, const UserInfo& user) {
                {"rights", Json::object()},
                {"tokens", Json::array()},
                {"groups", names_of_groups(user.groups)},
-               {"sign_on_groups", names_of_groups(user.issued_groups)}};
+               {"sign_on_groups", user.has_lapsed_groups(unix_seconds())
+                                      ? Json::array()
+                                      : names_of_groups(user.issued_groups)}};
+  if (user.account) json["account"] = describe_account(user.account);
   if (user.on_all_tables != Right::kNone) {
     json["rights"][std::string(kAllTables)] = name_of(user.on_all_tables);
   }
@@ -152,7 +176,8 @@ Json describe_user(const Layout& layout, const UserInfo& user) {
     json["tokens"].push_back({{"id", digest.substr(0, kTokenIdDigits)},
                               {"label", label},
                               {"expires", expiry_of(terms)},
-                              {"made_by", terms.maker}});
+                              {"made_by", terms.maker},
+                              {"traced", is_traced(layout.users(), user, digest)}});
   }
   return json;
 }
@@ -180,28 +205,15 @@ Task<HttpResponse> add_user(ApiCall& call) {
   const ChangeOutcome outcome = co_await call.change_once([&](ClientChange change) {
     change.right = Right::kAdmin;
     change.note = secure_random_number();
-    UserInfo wanted{.name = name, .admin = body.flag("admin", false)};
-    NewToken(call, change.note).give_to(wanted, body);
-    return edit_user(call, change, name, [wanted](std::optional<UserInfo>& user) {
-      if (!std::exchange(user, wanted)) return;
-      throw Error(ErrorCode::kInvalidInput,
-                  "the user '{0}' exists; `chunkwise token add {0}` makes another token",
-                  wanted.name);
-    });
+    return give_order(
+        call, change, name,
+        AddUser{body.flag("admin", false), NewToken(call, change.note).order_for(name, body)});
   });
   co_return NewToken(call, outcome.note).response(name);
 }
 
 Task<HttpResponse> remove_user(ApiCall& call) {
-  co_await call.change_once([&](ClientChange change) {
-    change.right = Right::kAdmin;
-    return edit_user(call, change, call.subject, [&](std::optional<UserInfo>& user) {
-      existing(user, call.subject);
-      user.reset();
-    });
-  });
-  co_await outlast_leases(call);
-  co_return json_response(Json::object());
+  return revoke(call, {.id = "all", .keeps_made = call.flag("keep_made"), .removes_user = true});
 }
 
 Task<HttpResponse> add_token(ApiCall& call) {
@@ -210,32 +222,31 @@ Task<HttpResponse> add_token(ApiCall& call) {
       co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
         co_await require_self_or_admin(call, change);
         change.note = secure_random_number();
-        co_return co_await edit_user(
-            call, change, call.subject, [&](std::optional<UserInfo>& user) {
-              NewToken(call, change.note).give_to(existing(user, call.subject), body);
-            });
+        co_return co_await give_order(call, change, call.subject,
+                                      NewToken(call, change.note).order_for(call.subject, body));
       });
   co_return NewToken(call, outcome.note).response(call.subject);
 }
 
 Task<HttpResponse> revoke_token(ApiCall& call) {
   const JsonObject body = call.json_body({"id", "keep_made"});
-  const Revocation revocation{call.subject, body.text("id"), call.token_digest(),
-                              body.flag("keep_made", false)};
-  const ChangeOutcome outcome =
-      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
-        co_await require_self_or_admin(call, change);
-        validate_user_name(call.subject);
-        const Users& users = layout_of(call).users();
-        if (users.named(call.subject) == nullptr) throw no_user_error(call.subject);
-        const UsersChange after{users.version(), revoked(users, revocation)};
-        for (const UserInfo& user : after.users) {
-          change.note += users.named(user.name)->tokens.size() - user.tokens.size();
-        }
-        co_return co_await call.make_change(change, ChangeUsers{after});
-      });
+  return revoke(call, {.id = body.text("id"), .keeps_made = body.flag("keep_made", false)});
+}
+
+Task<HttpResponse> bind_account(ApiCall& call) {
+  const Account account{call.context.settings.issuer.url,
+                        call.json_body({"subject"}).text("subject")};
+  validate_subject(account.subject);
+  if (account.issuer.empty())
+    throw Error(ErrorCode::kInvalidInput, "this node has no sign_on_issuer");
+  co_await call.change_once([&](ClientChange change) {
+    require_accounts(layout_of(call));
+    change.right = Right::kAdmin;
+    call.note_setting(change, fmt::format("account of {}", call.subject));
+    return give_order(call, change, call.subject, BindAccount{account});
+  });
   co_await outlast_leases(call);
-  co_return json_response({{"revoked", outcome.note}});
+  co_return json_response(Json::object());
 }
 
 Task<HttpResponse> set_group(ApiCall& call) {
@@ -245,17 +256,7 @@ Task<HttpResponse> set_group(ApiCall& call) {
   co_await call.change_once([&](ClientChange change) {
     change.right = Right::kAdmin;
     call.note_setting(change, fmt::format("{} in {}", call.subject, group));
-    return edit_user(call, change, call.subject, [&](std::optional<UserInfo>& user) {
-      UserInfo& info = existing(user, call.subject);
-      if (joins) {
-        info.groups.insert(group);
-      } else if (info.groups.erase(group) == 0 && info.issued_groups.contains(group)) {
-        throw Error(ErrorCode::kInvalidInput, "the sign-on issuer puts {} in {}; change it there",
-                    info.name, group);
-      }
-      if (info.groups.size() <= kMaxGroupsPerUser) return;
-      throw Error(ErrorCode::kLimitExceeded, "a user can be in {} groups", kMaxGroupsPerUser);
-    });
+    return give_order(call, change, call.subject, SetGroup{group, joins});
   });
   if (!joins) co_await outlast_leases(call);
   co_return json_response(Json::object());
@@ -267,33 +268,36 @@ Task<HttpResponse> grant(ApiCall& call) {
   const Right right = parse_right(body.text("right"));
   Access& access = call.context.access;
   bool raised = false;
-  const ChangeOutcome outcome = co_await call.change_once([&](ClientChange change)
-                                                              -> Task<ChangeOutcome> {
-    change.right = Right::kAdmin;
-    if (body.text("table") == kAllTables) {
-      co_await access.require_admin(call.user, call.deadline());
-    } else {
-      const TableInfo found =
-          co_await call.context.store.client().find_table(body.text("table"), call.deadline());
-      co_await access.require(call.user, Right::kAdmin, found, call.deadline());
-      // It names no id, and may have been meant for an earlier table of that name.
-      if (call.says_when_it_began() && found.created > change.attempt.first_tried_after) {
-        throw Error(ErrorCode::kCancelled, "table {} was made after the first attempt", found.name);
-      }
-      change.table = found.id;
-    }
-    const TableId table = change.table;
-    change.note = table.value;
-    call.note_setting(change, fmt::format("right of {} on {}", call.subject, body.text("table")));
-    validate_grantee(call.subject);
-    const Edit edit = [&](std::optional<UserInfo>& user) {
-      if (!user && call.subject.starts_with(kGroupPrefix)) user = new_group(call);
-      UserInfo& info = existing(user, call.subject);
-      raised = std::exchange(table ? info.rights[table] : info.on_all_tables, right) < right;
-      if (table && right == Right::kNone) info.rights.erase(table);
-    };
-    co_return co_await call.make_change(change, plan_change(layout_of(call), call.subject, edit));
-  });
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        change.right = Right::kAdmin;
+        if (body.text("table") == kAllTables) {
+          co_await access.require_admin(call.user, call.deadline());
+        } else {
+          const TableInfo found =
+              co_await call.context.store.client().find_table(body.text("table"), call.deadline());
+          co_await access.require(call.user, Right::kAdmin, found, call.deadline());
+          // It names no id, and may have been meant for an earlier table of that name.
+          if (call.says_when_it_began() && found.created > change.attempt.first_tried_after) {
+            throw Error(ErrorCode::kCancelled, "table {} was made after the first attempt",
+                        found.name);
+          }
+          change.table = found.id;
+        }
+        const TableId table = change.table;
+        change.note = table.value;
+        call.note_setting(change,
+                          fmt::format("right of {} on {}", call.subject, body.text("table")));
+        Right had = Right::kNone;
+        if (const UserInfo* user = layout_of(call).users().named(call.subject)) {
+          had = !table                         ? user->on_all_tables
+                : user->rights.contains(table) ? user->rights.at(table)
+                                               : had;
+        }
+        raised = had < right;
+        co_return co_await give_order(call, change, call.subject,
+                                      SetRight{table, right, raised, call.is_admin()});
+      });
   // If it was as wanted already, another attempt or request may have only just lowered it.
   if (!raised) co_await outlast_leases(call);
   const Right in_effect = access.right_on(call.subject, TableId{outcome.note});

@@ -1,0 +1,127 @@
+"""A restore raises no right in a live cluster, and keeps removals and revocations."""
+
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from detached import ask
+from scripted_issuer import Issuer
+from stored_cluster import at_the_addresses
+
+COLUMNS = {"n": "int"}
+
+
+@pytest.fixture(scope="module")
+def issuer():
+    with Issuer() as issuer:
+        yield issuer
+        issuer.shutdown()
+
+
+def tables_of(cluster, token):
+    """Those that it may read, or None if it is refused."""
+    reply = ask(cluster, 0, "GET", "/v1/tables", token=token)
+    return None if "error" in reply else {table["name"] for table in reply["tables"]}
+
+
+def test_a_right_that_was_lowered_stays_so(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    db = cluster.connect()
+    db.create_table("scratch", COLUMNS, "n")
+    temp = db.users.add("temp")
+    db.users.add_to_group("temp", "temps")
+    db.users.grant("group:temps", "read", "*")
+    cluster.command("backup", tmp_path)
+    db.users.grant("group:temps", "none", "*")
+    db.create_table("cards", COLUMNS, "n")
+    db.drop_table("scratch")
+    said = cluster.command("restore", tmp_path).stderr
+    assert "group:temps is left alone" in said and "read *" in said
+    assert tables_of(cluster, temp) == set()
+
+
+@pytest.mark.parametrize("options", [[], ["--table=lookup"]])
+def test_another_clusters_users_get_nothing_of_a_live_one(start_cluster, issuer, tmp_path, options):
+    test, live = start_cluster(1), start_cluster(1, **issuer.settings)
+    db = test.connect()
+    db.create_table("lookup", COLUMNS, "n")
+    db.users.add("dev@example.com", admin=True)
+    db.users.add("qa@example.com")
+    db.users.add_to_group("qa@example.com", "fraud")
+    for name in "qa@example.com", "group:staff":
+        db.users.grant(name, "read", "*")
+        db.users.grant(name, "read", "lookup")
+    test.command("backup", tmp_path, *options)
+    db = live.connect()
+    db.create_table("cards", COLUMNS, "n")
+    db.users.grant("group:fraud", "read", "cards")
+    clerk = db.users.add("clerk")
+    db.users.add_to_group("clerk", "staff")
+
+    if options:
+        assert "--users" in live.command("restore", tmp_path).stdout
+        assert {user.name for user in db.users.list()} == {"clerk", "group:fraud"}
+        db.drop_table("lookup")
+    said = live.command("restore", tmp_path, *["--users"] * len(options)).stderr
+    assert all(name in said for name in ("dev@example.com", "qa@example.com", "group:staff"))
+    assert tables_of(live, issuer.token("dev@example.com")) is None
+    assert tables_of(live, issuer.token("new@example.com", groups=["staff"])) is None
+    assert tables_of(live, issuer.token("qa@example.com")) == {"lookup"}
+    assert tables_of(live, clerk) == {"lookup"}
+
+
+@pytest.mark.parametrize("signs_on_early", [False, True])
+def test_a_new_cluster_gets_rights_accounts_and_removals(
+    start_cluster, issuer, tmp_path, signs_on_early
+):
+    old, new = (start_cluster(1, **issuer.settings, sign_on_domains="example.com") for _ in "ab")
+    db = old.connect()
+    db.create_table("t", COLUMNS, "n")
+    ann, gone, revoked = (issuer.token(f"{name}@example.com") for name in ("ann", "gone", "rob"))
+    assert [tables_of(old, token) for token in (ann, gone, revoked)] == [set()] * 3
+    db.users.grant("ann@example.com", "read", "*")
+    db.users.remove("gone@example.com")
+    db.users.revoke_token("rob@example.com", "all")
+    old.command("backup", tmp_path)
+    if signs_on_early:
+        assert [tables_of(new, token) for token in (ann, gone, revoked)] == [set()] * 3
+    assert new.command("restore", tmp_path).stderr == ""
+    others = [issuer.token("ann@example.com", sub="another")]
+    others += [issuer.token("renamed@example.com", sub="id of gone@example.com")]
+    assert [tables_of(new, token) for token in (gone, revoked, *others)] == [None] * 4
+    assert tables_of(new, ann) == {"t"}
+
+
+def test_the_rules_hold_before_an_upgrade_is_finished(start_cluster, issuer, tmp_path):
+    stored = shutil.copytree(Path(__file__).parent / "stored/0.6/cluster", tmp_path / "cluster")
+    with at_the_addresses(stored) as cluster:
+        cluster.settings = dict(issuer.settings, sign_on_domains="example.com")
+        cluster.up()
+        db = cluster.connect()
+        assert cluster.status()["protocol"] == 6
+        ann, gone = (issuer.token(f"{name}@example.com", groups=["g"]) for name in ("ann", "gone"))
+        db.users.grant("group:g", "read", "*")
+        tables = tables_of(cluster, ann)
+        assert tables and tables_of(cluster, gone) == tables
+        assert tables_of(cluster, issuer.token("x@other.com")) is None
+        assert (
+            "finish-upgrade" in cluster.command("user", "bind", "reader", "1", check=False).stderr
+        )
+        db.users.remove("gone@example.com")
+        cluster.command("backup", tmp_path / "backup")
+
+        db.users.grant("group:g", "none", "*")
+        for table in tables:
+            db.drop_table(table)
+        assert "group:g is left alone" in cluster.command("restore", tmp_path / "backup").stderr
+        assert tables_of(cluster, ann) == set()
+
+        cluster.command("finish-upgrade")
+        assert tables_of(cluster, ann) == set()
+        newer = issuer.token("ann@example.com", iat=int(time.time()) + 1, sub="another")
+        assert tables_of(cluster, newer) is None
+
+    new = start_cluster(1, **issuer.settings)
+    new.command("restore", tmp_path / "backup")
+    assert (tables_of(new, ann), tables_of(new, gone)) == (tables, None)
