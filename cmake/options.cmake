@@ -19,6 +19,7 @@ if(CHUNKWISE_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -Wno-pass-failed)
   # These cost about a fifth of the build, and AddressSanitizer reports the harm that they foresee.
   add_compile_options(-fno-sanitize=null,object-size,vptr,function)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 else()
   add_compile_options(-O2)

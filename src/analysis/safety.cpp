@@ -78,10 +78,6 @@ class SafetyProof {
     return value.kinds == 0 && object_kinds(value) == kinds_of(kind);
   }
 
-  bool is_hashable(const Abstract& key) const {
-    return (object_kinds({0, inference_.heap.reach(key)}) & ~kinds_of(Kind::kTuple)) == 0;
-  }
-
   // The functions' own bodies are proved apart.
   bool is_safe_factory(const Abstract& factory) const {
     return factory.kinds == 0 && std::ranges::all_of(factory.objects, [&](uint32_t id) {
@@ -98,7 +94,7 @@ class SafetyProof {
   }
 
   bool is_safe_lookup(const Abstract& dict, const Abstract& key, bool present) const {
-    return dict.kinds == 0 && is_hashable(key) &&
+    return dict.kinds == 0 && inference_.heap.is_hashable(key) &&
            std::ranges::all_of(dict.objects, [&](uint32_t id) {
              const Object& object = inference_.heap[id];
              if (object.kind == Kind::kDefaultDict) return is_safe_factory(object.factory);

@@ -3,7 +3,14 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/slips.h"
+
 namespace chunkwise {
+namespace {
+
+thread_local int throwing_scopes = 0;
+
+}  // namespace
 
 std::string_view name_of(ErrorCode code) {
   switch (code) {
@@ -38,7 +45,16 @@ std::string_view name_of(ErrorCode code) {
   return "Internal";
 }
 
+ChecksThrow::ChecksThrow() {
+  ++throwing_scopes;
+}
+
+ChecksThrow::~ChecksThrow() {
+  --throwing_scopes;
+}
+
 void check_failed(const char* condition, const char* file, int line) {
+  if (throwing_scopes > 0) throw CheckFailed(fmt::format("{}:{}: {}", file, line, condition));
   fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, condition);
   std::abort();
 }

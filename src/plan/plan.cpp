@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "analysis/infer/effort.h"
 #include "base/optimisation.h"
+#include "base/probe.h"
+#include "base/slips.h"
 #include "plan/classify/carry.h"
 #include "plan/classify/classify.h"
 #include "plan/classify/resets.h"
@@ -498,21 +501,7 @@ Plan plan_specialised(const Loop& loop, const LoweredLoop& lowered, Carrying car
   return cost_of(plain) < cost_of(plan) ? plain : plan;
 }
 
-}  // namespace
-}  // namespace analysis
-
-bool has_serial_carry(const Plan& plan) {
-  return plan.mode == Mode::kPartly && !plan.program.carry().empty() &&
-         (!plan.basis || plan.basis->tangled.empty()) &&
-         std::ranges::all_of(plan.logs, &Log::is_folded);
-}
-
-Plan plan_loop(const LoweredLoop& lowered) {
-  return plan_loop(lowered, Carrying::kBounded);
-}
-
-Plan plan_loop(const LoweredLoop& lowered, Carrying carrying) {
-  using namespace analysis;
+Plan plan_best(const LoweredLoop& lowered, Carrying carrying) {
   if (nests_too_deeply(lowered.program)) return sequential(at(lowered.line, kTooDeep));
   Loop loop(lowered);
   if (lowered.source) read_source(loop, *lowered.source);
@@ -530,6 +519,36 @@ Plan plan_loop(const LoweredLoop& lowered, Carrying carrying) {
   if (!apart) return plan;
   Plan folded = plan_specialised(*apart, lowered, carrying);
   return cost(folded) < cost(plan) ? folded : plan;
+}
+
+}  // namespace
+}  // namespace analysis
+
+bool has_serial_carry(const Plan& plan) {
+  return plan.mode == Mode::kPartly && !plan.program.carry().empty() &&
+         (!plan.basis || plan.basis->tangled.empty()) &&
+         std::ranges::all_of(plan.logs, &Log::is_folded);
+}
+
+Plan plan_loop(const LoweredLoop& lowered) {
+  return plan_loop(lowered, Carrying::kBounded);
+}
+
+Plan plan_loop(const LoweredLoop& lowered, Carrying carrying) {
+  using namespace analysis;
+  try {
+    const Effort effort;
+    const ChecksThrow checks;
+    return plan_best(lowered, carrying);
+  } catch (const TooIntricate&) {
+    return sequential(at(lowered.line, kTooIntricate));
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (const std::exception& mistake) {
+    CW_PROBE("slip.planner");
+    return sequential(
+        at(lowered.line, fmt::format("the planner made a mistake ({})", mistake.what())));
+  }
 }
 
 }  // namespace chunkwise

@@ -1,8 +1,9 @@
+#include "program/verify.h"
+
 #include <algorithm>
 
 #include "base/error.h"
 #include "program/op_traits.h"
-#include "program/program.h"
 
 namespace chunkwise {
 namespace {
@@ -15,8 +16,8 @@ void require(bool holds, std::string_view what) {
 
 class FunctionVerifier {
  public:
-  FunctionVerifier(const Program& program, const Function& function)
-      : program_(program), function_(function) {}
+  FunctionVerifier(const Program& program, const Function& function, bool is_finished)
+      : program_(program), function_(function), is_finished_(is_finished) {}
 
   void run() {
     require(function_.registers <= kMaxRegisters, "a function has too many registers");
@@ -29,7 +30,8 @@ class FunctionVerifier {
   void check(const Block& block) {
     for (const Instruction& instruction : block) {
       require(instruction.op <= Op::kAddAll, "an unknown op");
-      check(instruction);
+      // A rewrite may mark what it wants to keep by an emit that has no sink.
+      if (is_finished_ || instruction.op != Op::kEmit) check(instruction);
     }
   }
 
@@ -123,6 +125,7 @@ class FunctionVerifier {
 
   const Program& program_;
   const Function& function_;
+  const bool is_finished_;
   std::vector<const Instruction*> enclosing_;
 };
 
@@ -189,7 +192,13 @@ void verify(const Program& program) {
     }
   }
   for (const Function& function : program.functions) {
-    FunctionVerifier(program, function).run();
+    FunctionVerifier(program, function, /*is_finished=*/true).run();
+  }
+}
+
+void verify_functions(const Program& program) {
+  for (const Function& function : program.functions) {
+    FunctionVerifier(program, function, /*is_finished=*/false).run();
   }
 }
 

@@ -14,7 +14,7 @@ Loop with_source(const LoweredLoop& lowered) {
 }
 
 Inference infer(const Loop& loop, Survey::Extent extent) {
-  Inference all(loop, AtRefusal::kPathGoesOn);
+  Inference all(loop);
   // Of a plan's rewrites, only specialising puts other steps in an unknown one's place.
   if (extent == Survey::kAll || !all.has_unknown_steps() || specialise(loop)) return all;
   return Inference(loop, AtRefusal::kPathSkipsIt);

@@ -1,7 +1,4 @@
 // All that a lowered loop may read, keep and change, whichever plan it gets.
-//
-// A plain inference ends a path at a step that pieces cannot run. But a later rewrite may make that
-// step runnable, so whoever relies on what a loop does not do must ask here.
 #pragma once
 
 #include "analysis/infer/inference.h"

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "analysis/infer/inference.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/size_cap.h"
@@ -99,6 +100,7 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
 
 void serve(const char* python) {
   start_python(python);
+  analysis::Inference::verifies = true;
   PieceWorker worker;
   std::unique_ptr<MemoryTable> table;
   const py::object loads = library_object("pickle.loads");

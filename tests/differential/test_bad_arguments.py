@@ -95,6 +95,25 @@ def test_a_key_without_a_hash_raises_though_the_result_is_not_used(lookup):
     check(source, TABLE)
 
 
+@pytest.mark.parametrize("key", ["Route(t.tag)", "(1, Route(t.tag))", "slice(t.seq)", "SIGNAL"])
+@pytest.mark.parametrize("lookup", ["before = counts[{}]", "counts.get({})", "{} in counts"])
+def test_an_object_without_a_hash_raises_though_the_result_is_not_used(key, lookup):
+    source = f"""
+        import collections, dataclasses, decimal
+        SIGNAL = decimal.Decimal("sNaN")
+        @dataclasses.dataclass
+        class Route:
+            tag: str
+        def job(txns):
+            counts = collections.Counter()
+            for t in txns:
+                {lookup.format(f"({key} if t.seq == 7 else t.tag)")}
+                counts[t.tag] += 1
+            return counts
+    """
+    check(source, TABLE)
+
+
 def test_the_class_in_a_message_about_a_methods_keywords():
     check("def job(txns): return set().union([t.k for t in txns], key=abs)", TABLE)
 

@@ -124,5 +124,15 @@ TEST(Reasons, NameTheLineAndTheVariable) {
   EXPECT_THAT(plan.reason, HasSubstr("line 7: `last`"));
 }
 
+TEST(Slips, ACheckThatFailsInThePlannerCostsOnlyThePlan) {
+  const char* const source = "def job(txns):\n  n = 0\n  for t in txns: n += 1\n  return n";
+  LoweredLoop loop = lower_source(source, "job", "{}", payments()).at(0);
+  ASSERT_EQ(plan_loop(loop).mode, Mode::kParallel);
+  loop.facts.at(0).value = Value::of_items(Kind::kFunction, {}, /*number=*/99);
+  const Plan plan = plan_loop(loop);
+  EXPECT_EQ(plan.mode, Mode::kSequential);
+  EXPECT_THAT(plan.reason, HasSubstr("the planner made a mistake"));
+}
+
 }  // namespace
 }  // namespace chunkwise

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "analysis/infer/effort.h"
+#include "base/probe.h"
 #include "program/compare.h"
 #include "program/packing.h"
 #include "program/sort_key.h"
@@ -54,9 +56,39 @@ uint32_t Heap::add(Kind kind, uint32_t index) {
 }
 
 Abstract Heap::describe(const Value& value) {
+  // A plan takes hundreds of inferences, and each would go through a long list again.
+  constexpr uint64_t kLargeValue = 1000;
+  Effort::Descriptions* const known = Effort::descriptions();
+  const Value* const items = value.items().data();
+  if (known != nullptr && known->contains(items)) return add_copy(known->at(items));
+  const uint32_t first = size();
+  absorbed_ = 0;
   Abstract result;
   absorb(result, value);
+  if (known != nullptr && absorbed_ > kLargeValue)
+    (*known)[items] = {value, result, first, {objects_.begin() + first, objects_.end()}};
   return result;
+}
+
+Abstract Heap::add_copy(const Description& description) {
+  CW_PROBE("a large value was described once");
+  const auto renumber = [&, first = size()](Abstract& value) {
+    for (const uint32_t id : std::exchange(value.objects, {})) {
+      value.objects.insert(id - description.first + first);
+    }
+  };
+  for (Object object : description.objects) {
+    std::ranges::for_each(object.parts, renumber, &Object::Part::value);
+    for (Abstract* const held : {&object.rest, &object.keys, &object.factory}) {
+      renumber(*held);
+    }
+    Object& added = objects_[add(object.kind, object.index)];
+    object.is_mutable = added.is_mutable;
+    added = std::move(object);
+  }
+  Abstract whole = description.whole;
+  renumber(whole);
+  return whole;
 }
 
 Abstract Heap::describe(const Type& type, bool at_entry) {
@@ -99,6 +131,7 @@ Abstract Heap::describe(const Type& type, bool at_entry) {
 }
 
 void Heap::absorb(Abstract& into, const Value& value) {
+  ++absorbed_;
   const Kind kind = value.kind();
   if (kind < Kind::kTuple || kind == Kind::kRecord ||
       (kind == Kind::kBuilt && !is_callable(value.text()))) {
@@ -157,6 +190,7 @@ void Heap::absorb_parts(Object& object, const Value& value, bool first) {
 }
 
 Abstract Heap::item(const Object& object, const Value* key) const {
+  Effort::spend(1 + object.parts.size());
   Abstract result = object.rest;
   const bool exact = names_part(object, key) && !object.shifts;
   for (const Object::Part& part : object.parts) {
@@ -249,6 +283,7 @@ Abstract Heap::everything_in(const Abstract& value) const {
     for (const uint32_t id : result.objects) {
       if (!done.insert(id)) continue;
       const Object& object = objects_[id];
+      Effort::spend(3 + object.parts.size());
       for (const Abstract* const held : {&object.rest, &object.keys, &object.factory}) {
         result.merge(*held);
       }
@@ -271,6 +306,13 @@ IndexSet Heap::mutable_reach(const Abstract& value) const {
     if (!objects_[id].is_mutable) objects.erase(id);
   }
   return objects;
+}
+
+bool Heap::is_hashable(const Abstract& value) const {
+  const Abstract all = everything_in(value);
+  // A signalling NaN has no hash, nor has a slice or an array.
+  return (object_kinds(all.objects) & ~kinds_of(Kind::kTuple, Kind::kFrozenSet)) == 0 &&
+         (all.kinds & (kDecimal | kBuilt | kForeign)) == 0;
 }
 
 bool Heap::may_hold_nan(const Abstract& value) const {

@@ -109,6 +109,14 @@ struct Object {
 
 class Heap {
  public:
+  // What describe() made of a value. The objects' ids begin at `first`.
+  struct Description {
+    Value value;
+    Abstract whole;
+    uint32_t first = 0;
+    std::vector<Object> objects;
+  };
+
   explicit Heap(const Program& program) : program_(program) {}
 
   const Program& program() const { return program_; }
@@ -145,6 +153,8 @@ class Heap {
   // Its scalar kinds, and those that the members of an IntEnum or the like act as.
   Kinds operand_kinds(const Abstract& value) const;
   Abstract everything_in(const Abstract& value) const;
+  // Whether it surely has a hash, and no code of the job's gives it.
+  bool is_hashable(const Abstract& value) const;
   bool may_hold_nan(const Abstract& value) const;
   // Whether any two such values can be compared, so that it does not matter which of them meet.
   bool is_totally_ordered(const Abstract& value) const;
@@ -153,11 +163,13 @@ class Heap {
   Kinds object_kinds(const IndexSet& objects) const;
 
  private:
+  Abstract add_copy(const Description& description);
   void absorb(Abstract& into, const Value& value);
   void absorb_parts(Object& object, const Value& value, bool first);
 
   const Program& program_;
   std::deque<Object> objects_;
+  uint64_t absorbed_ = 0;  // Values.
   bool changed_ = false;
 };
 

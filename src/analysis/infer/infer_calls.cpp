@@ -1,6 +1,7 @@
 // The types and effects of calls of the job's own code, whether it or Python makes them.
 #include <fmt/format.h>
 
+#include "analysis/infer/effort.h"
 #include "analysis/infer/inferrer.h"
 
 namespace chunkwise::analysis {
@@ -230,6 +231,25 @@ bool Inferrer::has_lasting_effect(FunctionIndex function, const Abstract& reache
   });
 }
 
+const Inferrer::Methods& Inferrer::special_methods_asked(uint32_t class_index) {
+  const auto [known, is_new] = methods_asked_.try_emplace({instruction_, class_index});
+  if (!is_new) return known->second;
+  const Class& type = loop_.program.classes[class_index];
+  const Op op = instruction_->op;
+  for (const auto& [name, method] : type.methods) {
+    if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
+    // The front end inlines these, but for where `in` or the library goes through the object.
+    const bool may_walk =
+        op == Op::kCallMethod || instruction_->name.has(kSearches) ||
+        instruction_->name == Operation::kModulo ||
+        (op == Op::kCallLibrary && !among(instruction_->name, {Operation::kBool, Operation::kLen}));
+    if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
+    if (!may_ask_for(*instruction_, name)) continue;
+    known->second.emplace_back(name, method);
+  }
+  return known->second;
+}
+
 // Python calls these by itself, so an operation on an object may run any of them.
 Abstract Inferrer::run_special_methods(const Abstract& operands) {
   const Abstract everything = operands.objects.empty() ? operands : heap_.everything_in(operands);
@@ -257,19 +277,12 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
   Abstract result;
   for (const auto& [index, selves] : instances) {
     const Class& type = loop_.program.classes[index];
-    const Op op = instruction_->op;
     // One inside a container meets its like.
     Abstract others = selves.objects.intersects(operands.objects) ? operands : Abstract{};
     others.merge(selves);
-    for (const auto& [name, method] : type.methods) {
-      if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
-      // The front end inlines these, but for where `in` or the library goes through the object.
-      const bool may_walk = op == Op::kCallMethod || instruction_->name.has(kSearches) ||
-                            instruction_->name == Operation::kModulo ||
-                            (op == Op::kCallLibrary &&
-                             !among(instruction_->name, {Operation::kBool, Operation::kLen}));
-      if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
-      if (!may_ask_for(*instruction_, name)) continue;
+    for (const auto& [name, method] : special_methods_asked(index)) {
+      constexpr uint64_t kStepsOfCall = 20;
+      Effort::spend(kStepsOfCall);
       const Function& function = loop_.program.functions[method];
       std::vector<Abstract> arguments(function.captures + function.parameters, others);
       if (!arguments.empty()) arguments[0] = selves;

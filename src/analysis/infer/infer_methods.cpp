@@ -152,7 +152,8 @@ std::optional<Abstract> Inferrer::dict_method(uint32_t id, const Name& name, con
     Abstract value = heap_.item(object, call.constant(0));
     value.merge(fallback);
     const size_t count = call.positional.size();
-    cannot_raise(is_hashable(call.at(0)) && (count == 2 || (count == 1 && !name.has(kRemoves))));
+    cannot_raise(heap_.is_hashable(call.at(0)) &&
+                 (count == 2 || (count == 1 && !name.has(kRemoves))));
     return value;
   }
   if (name.has(kStoresAll)) update_dict(id, call);
@@ -186,7 +187,7 @@ std::optional<Abstract> Inferrer::set_method(uint32_t id, const Name& name, cons
     mutate(id, false, name.has(kRemoves));
     if (name.has(kStoresOne)) heap_.add_key(id, call.at(0));
     cannot_raise(name != Operation::kRemove && call.positional.size() == 1 &&
-                 is_hashable(call.at(0)));
+                 heap_.is_hashable(call.at(0)));
     return Abstract{kNone};
   }
   Abstract items = heap_.iterated(call.all());

@@ -91,13 +91,6 @@ bool is_reflected_otherwise(const std::string& symbol, Kinds left, Kinds right, 
 
 }  // namespace
 
-bool Inferrer::is_hashable(const Abstract& key) const {
-  const Kinds kinds = heap_.object_kinds(heap_.reach(key));
-  // A signalling NaN has no hash.
-  return (kinds & ~kinds_of(Kind::kTuple, Kind::kFrozenSet)) == 0 &&
-         (heap_.everything_in(key).kinds & kDecimal) == 0;
-}
-
 bool Inferrer::is_slice(const Abstract& key) const {
   return (key.kinds & kBuilt) != 0 || (heap_.object_kinds(key.objects) & kBuilt) != 0;
 }
@@ -297,7 +290,7 @@ Abstract Inferrer::compare(const Name& relation, const Abstract& left, const Abs
     result.merge(run_special_methods(compared));
     cannot_raise((left.only(kStr) && right.only(kStr)) ||
                  (right.kinds == 0 && (containers & ~(kSequences | kSets | kDicts)) == 0 &&
-                  is_hashable(left) && !now_->runs_job_code));
+                  heap_.is_hashable(left) && !now_->runs_job_code));
   } else {
     result.merge(run_special_methods(both));
     cannot_raise(relation.has(kEquates) ? !now_->runs_job_code : are_ordered(left, right));
@@ -335,7 +328,7 @@ Abstract Inferrer::get_item(const Call& call) {
       result.merge(heap_.item(Abstract{0, {id}}, constant));
     }
     safe &= (present && object.kind != Kind::kObject) ||
-            (object.kind == Kind::kCounter && is_hashable(key));
+            (object.kind == Kind::kCounter && heap_.is_hashable(key));
   }
   cannot_raise(safe && !now_->runs_job_code);
   return result;
@@ -357,7 +350,7 @@ void Inferrer::set_item(const Call& call) {
     if (splices) heap_.put(id, nullptr, in_order(call.at(2)));
     if (!splices || key.kinds != 0) heap_.put(id, call.constant(1), call.at(2));
   }
-  cannot_raise(!deletes && call.at(0).kinds == 0 && is_hashable(key) &&
+  cannot_raise(!deletes && call.at(0).kinds == 0 && heap_.is_hashable(key) &&
                (heap_.object_kinds(call.at(0).objects) & ~kDicts) == 0);
 }
 

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include "analysis/edit.h"
+#include "analysis/infer/effort.h"
 #include "analysis/infer/inferrer.h"
 #include "analysis/liveness.h"
 #include "program/compare.h"
 #include "program/numbered.h"
 #include "program/packages.h"
+#include "program/verify.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -26,6 +28,7 @@ bool join(State& into, const State& other) {
 }  // namespace
 
 Inference::Inference(const Loop& loop, AtRefusal at_refusal) : heap(loop.program) {
+  if (verifies) verify_functions(loop.program);
   Inferrer(loop, *this, at_refusal).run();
 }
 
@@ -193,6 +196,8 @@ void Inferrer::run_block(const Block& block, State& state) {
 
 void Inferrer::run_instruction(const Instruction& instruction, const Instruction* previous,
                                State& state) {
+  constexpr uint64_t kStepsOfInstruction = 20;
+  Effort::spend(kStepsOfInstruction);
   instruction_ = &instruction;
   Behaviour& behaviour = *(now_ = &result_.behaviours[&instruction]);
   behaviour.reached = behaviour.may_raise = true;
@@ -468,14 +473,14 @@ Abstract Inferrer::make(const Instruction& instruction, const Call& call) {
       return {0, {id}};
     case Op::kMakeSet:
       run_special_methods(call.all());
-      cannot_raise(is_hashable(call.all()));
+      cannot_raise(heap_.is_hashable(call.all()));
       heap_[fresh(Kind::kSet, 0, UINT32_MAX)].born_in_order = items.size() <= 1;
       return holding(Kind::kSet, call.all());
     case Op::kMakeDict:
       id = fresh(Kind::kDict);
       for (size_t i = 0; i < items.size(); i += 2) {
         run_special_methods(items[i]);
-        now_->may_raise |= !is_hashable(items[i]);
+        now_->may_raise |= !heap_.is_hashable(items[i]);
         heap_.add_key(id, items[i]);
         heap_.put(id, call.constant(i), items[i + 1], true);
       }

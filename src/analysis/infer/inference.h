@@ -36,6 +36,7 @@ bool orders_operands(const Instruction& instruction);
 
 // What becomes of a path at a step that pieces cannot run.
 enum class AtRefusal : uint8_t {
+  // Only for a caller that puts a stop in the place of each such step.
   kPathEnds,
   // Unless the step was followed to its end, it may call, change and return all that its operands
   // reach.
@@ -45,7 +46,10 @@ enum class AtRefusal : uint8_t {
 };
 
 struct Inference {
-  explicit Inference(const Loop& loop, AtRefusal at_refusal = AtRefusal::kPathEnds);
+  explicit Inference(const Loop& loop, AtRefusal at_refusal = AtRefusal::kPathGoesOn);
+
+  // For tests. Each rewrite is followed by an inference, which then verifies the program first.
+  static inline bool verifies = false;
 
   const Behaviour& of(const Instruction& instruction) const;
   // Whether some step is one that pieces cannot run, so that what it does may be unknown.

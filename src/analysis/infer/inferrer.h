@@ -87,7 +87,6 @@ class Inferrer {
   Abstract get_attribute(const Abstract& owner, const std::string& name);
   void set_attribute(const Abstract& owner, const std::string& name, const Abstract& value);
   Abstract unpack(const Abstract& iterable, uint32_t count);
-  bool is_hashable(const Abstract& key) const;
   bool is_slice(const Abstract& key) const;
 
   // infer_calls.cpp
@@ -96,6 +95,9 @@ class Inferrer {
   Abstract call_function(FunctionIndex index, std::span<const Abstract> arguments);
   Abstract do_anything(const Abstract& operands);
   Abstract apply_key(const Abstract& function, const Abstract& item);
+  using Methods = std::vector<std::pair<std::string_view, FunctionIndex>>;
+  // Those that the present instruction may run.
+  const Methods& special_methods_asked(uint32_t class_index);
   Abstract run_special_methods(const Abstract& operands);
   // Whether it can get at the object other than through its arguments.
   bool can_see(const Abstract& callable, uint32_t object) const;
@@ -144,6 +146,7 @@ class Inferrer {
   std::vector<Frame> frames_;
   std::map<std::tuple<const Instruction*, Kind, uint32_t, uint32_t>, uint32_t> sites_;
   std::unordered_map<const Instruction*, Abstract> constants_;
+  std::map<std::pair<const Instruction*, uint32_t>, Methods> methods_asked_;
   std::unordered_map<uint32_t, Target> targets_;
 
   std::set<const Instruction*> meetings_;  // Where Inference::nans_may_meet.

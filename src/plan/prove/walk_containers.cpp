@@ -229,13 +229,8 @@ bool Walker::has(const Term* container, const Term* key) {
 bool Walker::has(const Term* slot) {
   if (path_.written(slot) != nullptr || includes(present_, slot)) return true;
   const Term* parent = slot->parent();
-  constexpr Kinds kUnhashable = kDicts | kinds_of(Kind::kList, Kind::kSet, Kind::kDeque);
-  const Heap& heap = terms_.heap();
-  // A Decimal may be a signalling NaN.
   const bool may_lack_hash =
-      slot->form == Form::kItem &&
-      ((heap.object_kinds(heap.reach(slot->parts[1]->type)) & kUnhashable) != 0 ||
-       (heap.everything_in(slot->parts[1]->type).kinds & kDecimal) != 0);
+      slot->form == Form::kItem && !terms_.heap().is_hashable(slot->parts[1]->type);
   if (may_lack_hash || (parent != nullptr && (parent->type.kinds & kNone) != 0 &&
                         decided(terms_.is_none(parent)) != false)) {
     add_once(path_.risks, terms_.has(slot));

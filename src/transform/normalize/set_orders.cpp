@@ -29,8 +29,7 @@ Value with_lists(const Value& value) {
 
 class SetOrders {
  public:
-  explicit SetOrders(Loop& loop)
-      : loop_(loop), before_(loop), inference_(before_, AtRefusal::kPathSkipsIt) {}
+  explicit SetOrders(Loop& loop) : loop_(loop), before_(loop), inference_(before_) {}
 
   void fix() {
     const auto shows_order = [](const auto& entry) {

@@ -394,7 +394,7 @@ void simplify(Loop& loop, const std::optional<IndexSet>& driver_variables) {
   constexpr int kMaxRounds = 6;
   straighten(loop.body());
   for (int round = 0; round < kMaxRounds; ++round) {
-    const Inference inference(loop);
+    const Inference inference(loop, AtRefusal::kPathEnds);
     const bool changed = Propagator(loop, inference, driver_variables).run();
     const size_t size = size_of(loop.body());
     drop_before_stops(loop, inference);

@@ -119,7 +119,7 @@ void keep_for_exits(Loop& loop) {
   exits.has_reason = false;
   std::erase_if(exits.doomed, [](const auto& each) { return !each.second->name.empty(); });
   if (exits.doomed.empty()) return;
-  const Inference inference(trial, AtRefusal::kPathGoesOn);
+  const Inference inference(trial);
   Dropper(trial, inference).drop(exits);
   loop.facts = std::move(trial.facts);
 }

@@ -140,7 +140,7 @@ class Code {
 
 class Finder {
  public:
-  explicit Finder(Loop& loop) : loop_(loop), inference_(loop, AtRefusal::kPathGoesOn) {
+  explicit Finder(Loop& loop) : loop_(loop), inference_(loop) {
     for (const Function& function : loop.program.functions) {
       if (!function.body.empty() && inference_.behaviours.contains(function.body.data()))
         codes_.emplace_back(function, inference_);

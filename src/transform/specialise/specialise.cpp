@@ -156,7 +156,7 @@ std::optional<Specialised> specialise(const Loop& original) {
     renumber(result.body(), {});
     renumber_labels(result, loop.labels);
     // Specialising, or a later rewrite, may let pieces run code that they could not run before.
-    const Inference inference(result, AtRefusal::kPathGoesOn);
+    const Inference inference(result);
     if (subject.changing.merge(inference.written & specialiser.fixed)) continue;
     if (auto failed = check(specialiser.assumptions, result, inference); !failed.empty()) {
       subject.kept.merge(failed);
