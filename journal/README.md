@@ -230,6 +230,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [The order of sent sets](order-of-sent-sets.md)
 - [Comparing with a fresh library](a-fresh-library.md)
 - [Reading every rewrite for what it takes for granted](audit-of-rewrites.md)
+- [What the lowering permits, and on what ground](permissions-of-the-lowering.md)
 
 ## Checking
 

@@ -88,6 +88,13 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-1503: Entries that started from one object all got the grand total](wrong-1503-entries-that-start-from-one-object.md)
 - [wrong-1500: A loop over a constant set went in another order](wrong-1500-a-loop-over-a-constant-set.md)
 - [wrong-1811: An unused lookup of a signalling NaN does not raise](wrong-1811-an-unused-lookup-of-a-signalling-nan.md)
+- wrong-1901: [State was stale behind a stop](wrong-1901-state-behind-a-stop.md)
+- wrong-1902: [A job's own exceptions lost arguments, updates and their identity](wrong-1902-own-exceptions.md)
+- wrong-1903: [Cached helpers lost changes, missed entries or recursed too deep](wrong-1903-dropped-caches.md)
+- wrong-1904: [Pieces lacked a class's special methods](wrong-1904-special-methods-left-out.md)
+- wrong-1905: [The copy of an array or of a dict's subclass could be told from it](wrong-1905-copies-of-containers.md)
+- wrong-1907: [A kept group was read ahead, and `Flag(False)` had the value 0](wrong-1907-a-kept-group-and-flags-of-a-bool.md)
+- hang-1911: [`~Flag.A` crashed the driver](hang-1911-an-inverted-flag-crashes-the-driver.md)
 
 ## A name or value changed as it travelled
 

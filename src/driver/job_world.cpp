@@ -41,17 +41,21 @@ std::atomic<JobWorld*> running_world = nullptr;
 
 py::object make_import(const py::dict& modules) {
   const py::object real = library_object("builtins.__import__");
-  return py::cpp_function(
-      [modules, real](const std::string& name, py::handle globals, py::handle locals,
-                      py::handle names, int level) {
-        if (level == 0 && !modules.contains(name)) {
-          check_import(name);
-          note_import(name);
-        }
-        return real(name, globals, locals, names, level);
-      },
-      py::arg("name"), py::arg("globals") = py::none(), py::arg("locals") = py::none(),
-      py::arg("fromlist") = py::tuple(), py::arg("level") = 0);
+  // The real one says what is wrong with its arguments.
+  return py::cpp_function([modules, real](const py::args& arguments, const py::kwargs& keywords) {
+    const auto given = [&](size_t position, const char* keyword, py::object otherwise) {
+      return position < arguments.size() ? py::object(arguments[position])
+                                         : keywords.attr("get")(keyword, otherwise);
+    };
+    const py::object name = given(0, "name", py::none());
+    const py::object level = given(4, "level", py::int_(0));
+    if (PyUnicode_Check(name.ptr()) && PyIndex_Check(level.ptr()) != 0 &&
+        PyNumber_AsSsize_t(level.ptr(), nullptr) == 0 && !modules.contains(name)) {
+      check_import(name.cast<std::string>());
+      note_import(name.cast<std::string>());
+    }
+    return real(*arguments, **keywords);
+  });
 }
 
 uint64_t version_of_builtins() {

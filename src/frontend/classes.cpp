@@ -108,8 +108,9 @@ bool hides_items(py::handle type, const std::string& name, py::handle member) {
 }
 
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
-  static const Names intrusive = {"__new__",     "__del__",          "__getattr__", "__setattr__",
-                                  "__delattr__", "__getattribute__", "__get__",     "__index__"};
+  static const Names intrusive = {"__new__",     "__del__",     "__getattr__",
+                                  "__setattr__", "__delattr__", "__getattribute__",
+                                  "__get__",     "__index__",   "__length_hint__"};
   const py::dict members(type.attr("__dict__"));
   for (auto [key, member] : members) {
     const auto name = key.cast<std::string>();
@@ -156,6 +157,10 @@ bool has_plain_flags(py::handle type) {
     if (!PyLong_CheckExact(value.ptr()) || value < py::int_(0) || value >= py::int_(next))
       return false;
     values.add(value);
+  }
+  // A combination keeps the value that first asked for it, such as False.
+  for (auto [bits, flags] : py::dict(type.attr("_value2member_map_"))) {
+    if (!PyLong_CheckExact(flags.attr("_value_").ptr())) return false;
   }
   const py::object base = type.attr("__base__");
   return values.size() == py::len(type.attr("__members__")) && !has_own_missing(type) &&

@@ -101,6 +101,28 @@ pack_job(job, {})
     assert "Refused: numbers.Real.register(Decimal)" in run_script(tmp_path, text).stderr
 
 
+@pytest.mark.parametrize(
+    "base, widening",
+    [
+        ("Amount", "Exact.register(Decimal)"),
+        ("Amount", "Exact.__subclasshook__ = classmethod(lambda cls, kind: kind is Decimal)"),
+        ("collections.abc.Awaitable", "Exact.register(Cents)"),
+    ],
+)
+def test_an_abstract_class_accepts_what_its_subclasses_do(notebook, base, widening):
+    notebook.run(
+        f"""
+class Amount(abc.ABC): pass
+class Cents: pass
+class Between({base}): pass
+class Exact(Between): pass
+{widening}
+def job(rows): return [isinstance(each, {base}) for each in (Decimal(1), Cents(), 1)]
+"""
+    )
+    notebook.compare()
+
+
 def test_the_usual_packages_leave_the_library_usable(tmp_path):
     text = """
 import importlib, importlib.util, chunkwise.packing.versions

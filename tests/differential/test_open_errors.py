@@ -1,4 +1,4 @@
-"""Rare errors and identities, some of which are not yet CPython's (docs/known-issues.md)."""
+"""Rare errors and identities, one of which is not yet CPython's (docs/known-issues.md)."""
 
 import pytest
 import tables
@@ -14,16 +14,25 @@ OPEN = pytest.mark.known_issue("wrong-1810", raises=AssertionError)
         "list(groups.items(None))",
         "functools.reduce((t.small for t in txns), operator.add)",
         "[i for i, t in enumerate(1, txns)]",
-        pytest.param("__import__()", marks=OPEN),
+        "__import__()",
+        "__import__(1)",
+        "__import__('math', level='a')",
+        "__import__('math', depth=1)",
+        "collections.abc.Sized.register()",
+        "collections.abc.Sized.register(kind=int)",
+        pytest.param("seen.difference_update(other=[1])", marks=OPEN),
+        "seen.isdisjoint(other=[1])",
+        "groups.get(key=1)",
     ],
 )
 def test_message_of_a_call_with_wrong_arguments(call):
     source = f"""
-        import collections, functools, operator
+        import collections.abc, functools, operator
         def job(txns):
-            groups = collections.defaultdict(list)
+            groups, seen = collections.defaultdict(list), set()
             for t in txns:
                 groups[t.big % 40].append(t.seq)
+                seen.add(t.big)
             return {call}
     """
     check(source, TABLE)

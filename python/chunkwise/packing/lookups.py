@@ -19,7 +19,7 @@ from . import annotations, named
 from .aliases import CONTAINERS
 from .packer import Packer
 from .support.members import attributes_of_function
-from .values import Global, is_standard, standard_global
+from .values import Global, is_analysts, is_standard, standard_global
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
 Cache = tuple[Any, Global, list[Any]]  # A function, where its calls are listed, and their results.
@@ -46,6 +46,10 @@ def complete(packer: Packer) -> list[Cache]:
                 _send_registrations(packer, definition)
             elif isinstance(definition, functools._lru_cache_wrapper):
                 caches += _send_cache(packer, definition)
+        abstract = [kind for kind in _standard_abstract_classes() if kind.__name__ in words]
+        for kind in new("widened", [*definitions, *abstract]):
+            for subclass in _widening_subclasses(kind):
+                packer.define(subclass)
         if "cache_info" in words:
             _refuse_counts(packer)
         for kind in new("subclasses", definitions) if "__subclasses__" in words else ():
@@ -83,10 +87,25 @@ def _registered(kind: Any) -> list[Any]:
     return [found() for found in getattr(abc, "_get_dump")(kind)[0] if found()]
 
 
+def _widening_subclasses(kind: Any) -> Iterator[type]:
+    """An abstract class asks all its subclasses, which may accept more than their own."""
+    for subclass in type.__subclasses__(kind) if isinstance(kind, abc.ABCMeta) else ():
+        hook = vars(subclass).get("__subclasshook__")
+        has_hook = hook is not None and not is_standard(getattr(hook, "__module__", ""))
+        if is_analysts(subclass) and (_registered(subclass) or has_hook):
+            yield subclass
+        yield from _widening_subclasses(subclass)
+
+
+@functools.cache
+def _standard_abstract_classes() -> list[Any]:
+    members = [*vars(collections.abc).values(), *vars(numbers).values()]
+    return [kind for kind in members if isinstance(kind, abc.ABCMeta)]
+
+
 @functools.lru_cache(maxsize=1)
 def _standard_registrations(_token: object) -> list[tuple[Any, Any]]:
-    members = [*vars(collections.abc).values(), *vars(numbers).values()]
-    kinds = [kind for kind in members if isinstance(kind, abc.ABCMeta)]
+    kinds = _standard_abstract_classes()
     return [(kind, subclass) for kind in kinds for subclass in _registered(kind)]
 
 

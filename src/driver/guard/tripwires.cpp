@@ -14,6 +14,7 @@
 #include "driver/guard/guards.h"
 #include "driver/guard/package_guards.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/lower/dropped_caches.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -241,11 +242,12 @@ void wire_decimal_flags() {
 void wire_virtual_subclasses() {
   const py::object type = library_object("abc.ABCMeta");
   const py::cpp_function wired(
-      [real = py::object(type.attr("register"))](py::handle self, py::handle subclass) {
+      [real = py::object(type.attr("register"))](const py::args& arguments,
+                                                 const py::kwargs& keywords) {
         trip("ABC.register", Sees::kState);
-        return real(self, subclass);
+        return real(*arguments, **keywords);
       },
-      py::name("register"), py::arg("cls"), py::arg("subclass"));
+      py::name("register"));
   type.attr("register") =
       checked(PyInstanceMethod_New(looking_like(type.attr("register"), wired).ptr()));
 }
@@ -324,6 +326,7 @@ void install_tripwires() {
   wire_nan_arguments<kPack>();
   wire_virtual_subclasses();
   wire_weak_references();
+  DroppedCaches::install_watches();
   CW_CHECK(!library_is_patched());
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
 }

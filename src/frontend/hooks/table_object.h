@@ -13,6 +13,7 @@
 
 namespace chunkwise {
 
+class DroppedCaches;
 class Spreader;
 class StandIn;
 struct SummaryRequest;
@@ -69,6 +70,7 @@ struct TableRun {
   std::unordered_set<const Node*> unspread;    // The loops that it could not split.
   std::unordered_set<const Node*> never_solo;  // Those that it could not run natively either.
   AssumptionLedger assumptions;
+  std::shared_ptr<DroppedCaches> dropped_caches;
   WalkCount walk;
   SoleArguments arguments;
   HoldingCall holding;

@@ -1,6 +1,8 @@
 #include "frontend/lower/asking.h"
 
 #include "base/text.h"
+#include "cpython/convert.h"
+#include "cpython/objects.h"
 #include "program/operations.h"
 
 namespace chunkwise {
@@ -19,6 +21,22 @@ constexpr std::string_view kEquality = "__hash__ __eq__ __ne__";
 constexpr std::string_view kText = "__str__ __repr__ __format__";
 constexpr std::string_view kAttributes = "__class__";
 constexpr std::string_view kNumber = "__int__ __float__ __trunc__ __bytes__ __buffer__";
+
+bool uses_an_error(const Function& function) {
+  analysis::IndexSet errors;
+  bool uses = false;
+  for_each_instruction(function.body, [&](const Instruction& step) {
+    if (step.op == Op::kTry && step.result != kNoRegister) errors.insert(step.result);
+    uses |= step.op != Op::kRaise && step.name != Operation::kIsInstance &&
+            errors.intersects(analysis::IndexSet(step.arguments));
+  });
+  return uses;
+}
+
+// In its error's message, as a lookup does with a missing key.
+bool may_show_operands(const Instruction& step) {
+  return step.op == Op::kGetItem || step.op == Op::kDeleteItem || step.op == Op::kCallMethod;
+}
 
 class Questions {
  public:
@@ -39,9 +57,20 @@ class Questions {
         }
       });
     }
+    const bool shows_errors = std::ranges::any_of(functions, uses_an_error);
     for (const auto& [step, behaviour] : survey_.inference.behaviours) {
       if (behaviour.is_unknown || !is_known(*step, behaviour.arguments))
         ask_inside(behaviour.arguments, kAll);
+      if (step->op == Op::kCallLibrary && step->name != Operation::kIsInstance)
+        ask_of_classes(behaviour.arguments);
+      if (shows_errors && behaviour.may_raise && may_show_operands(*step))
+        ask_inside(behaviour.arguments, kText);
+    }
+    // Python may ask anything of what a special method gives it.
+    for (const Class& type : survey_.loop.program.classes) {
+      for (const auto& [name, method] : type.methods) {
+        ask_inside({{results_[method]}}, kAll);
+      }
     }
     // A copy of a container hashes its keys anew, and folds rank the best.
     for (uint32_t id = 0; id < heap_.size(); ++id) {
@@ -62,6 +91,32 @@ class Questions {
         if (heap_[id].kind == Kind::kObject) ask_(heap_[id].index, methods);
       }
     }
+  }
+
+  bool is_class(uint32_t id) const {
+    return heap_[id].kind == Kind::kBuilt && heap_[id].name == kClassValue;
+  }
+
+  // As issubclass and hasattr do. The inference does not say which class `type(x)` is.
+  void ask_of_classes(Values values) const {
+    if (std::ranges::none_of(everything_in(values).objects,
+                             [&](uint32_t id) { return is_class(id); }))
+      return;
+    for (uint32_t type = 0; type < heap_.program().classes.size(); ++type) {
+      ask_(type, kAll);
+    }
+  }
+
+  // Whether isinstance goes by an object's bases alone. An abstract class looks for its methods.
+  bool are_concrete(const Abstract& classes, bool may_nest = true) const {
+    return classes.kinds == 0 && std::ranges::all_of(classes.objects, [&](uint32_t id) {
+             const analysis::Object& object = heap_[id];
+             if (object.kind == Kind::kTuple)
+               return may_nest && are_concrete(heap_.contents(object), false);
+             if (object.kind != Kind::kLibrary) return is_class(id);
+             return object.name.starts_with("enum.") ||
+                    Py_IS_TYPE(library_object(object.name).ptr(), &PyType_Type);
+           });
   }
 
   // With all that they hold, and that the functions among those return.
@@ -177,7 +232,8 @@ class Questions {
         (name == Operation::kIter && operands.size() == 1)) {
       return ask(operands, kItems), true;
     }
-    if (among(name, {Operation::kType, Operation::kIsInstance}))
+    if (name == Operation::kType ||
+        (name == Operation::kIsInstance && operands.size() == 2 && are_concrete(operands[1])))
       return ask(operands, kAttributes), true;
     if (name.text().starts_with("itertools.") &&
         among(name.text().substr(10),

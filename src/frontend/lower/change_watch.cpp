@@ -9,6 +9,7 @@
 #include "cpython/package_calls.h"
 #include "cpython/packages.h"
 #include "frontend/classes.h"
+#include "frontend/lower/parts.h"
 
 namespace chunkwise {
 namespace {
@@ -19,16 +20,6 @@ constexpr uint64_t kCostOfPart = 4;
 // An OrderedDict can be reordered without a new version.
 bool has_version(py::handle object) {
   return PyDict_Check(object.ptr()) && !PyODict_Check(object.ptr());
-}
-
-// Calls `visit` on each object that this one refers to, for as long as it returns true.
-template <class Visitor>
-bool for_each_part(py::handle object, Visitor visit) {
-  if (PyObject_IS_GC(object.ptr()) == 0) return true;
-  const visitproc step = [](PyObject* part, void* visitor) {
-    return (*static_cast<Visitor*>(visitor))(part) ? 0 : 1;
-  };
-  return Py_TYPE(object.ptr())->tp_traverse(object.ptr(), step, &visit) == 0;
 }
 
 // Asking for it moves the attributes into it, where it was not made yet.
@@ -61,7 +52,7 @@ bool ChangeWatch::Contents::is_unchanged() const {
   const auto is_next = [&](PyObject* part) {
     return next < parts.size() && parts[next++].ptr() == part;
   };
-  return for_each_part(object, is_next) && next == parts.size();
+  return all_parts(object, is_next) && next == parts.size();
 }
 
 ChangeWatch::ChangeWatch(const LiveLoop& loop, const analysis::IndexSet& variables,
@@ -87,7 +78,7 @@ void ChangeWatch::add_contents(py::handle object, Root& root) {
   Contents& contents = root.contents.emplace_back(py::reinterpret_borrow<py::object>(object));
   if (has_version(object)) contents.version = version_of_dict(object);
   if (!PyDict_CheckExact(object.ptr())) {
-    for_each_part(object, [&](PyObject* part) {
+    all_parts(object, [&](PyObject* part) {
       return contents.parts.push_back(py::reinterpret_borrow<py::object>(part)), true;
     });
   }
@@ -107,9 +98,7 @@ void ChangeWatch::add_data(py::handle object, Root& root) {
   if (!PyTuple_CheckExact(object.ptr()) && !PyFrozenSet_CheckExact(object.ptr())) {
     add_contents(object, root);
   }
-  std::vector<py::handle> parts;
-  for_each_part(object, [&](PyObject* part) { return parts.emplace_back(part), true; });
-  for (const py::handle part : parts) {
+  for (const py::handle part : parts_of(object)) {
     add_data(part, root);
   }
 }

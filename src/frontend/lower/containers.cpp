@@ -9,6 +9,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/lower/parts.h"
 #include "frontend/source/rare_features.h"
 #include "program/operations.h"
 
@@ -30,6 +31,17 @@ std::string code_of_array(py::handle object) {
 
 bool is_sequence(py::handle object) {
   return PyList_CheckExact(object.ptr()) || PyTuple_CheckExact(object.ptr());
+}
+
+// Whether something, such as a NumPy array, shares an array's memory.
+bool is_viewed(py::handle array) {
+  if (is_sequence(array)) return std::any_of(array.begin(), array.end(), is_viewed);
+  if (PyByteArray_CheckExact(array.ptr()))
+    return reinterpret_cast<PyByteArrayObject*>(array.ptr())->ob_exports > 0;
+  // Such an array refuses even to lose no items.
+  const bool refuses = PySequence_DelSlice(array.ptr(), 0, 0) != 0;
+  PyErr_Clear();
+  return refuses;
 }
 
 // The first of its bases that is the library's.
@@ -71,12 +83,16 @@ class CopyUses {
             is_body && next < steps.size() ? steps[next++] : nullptr;
         const auto found = survey_.inference.behaviours.find(&step);
         if (found == survey_.inference.behaviours.end()) return;
+        if (original != nullptr) behaviours_[original] = &found->second;
         const std::vector<Abstract>& operands = found->second.arguments;
         for (size_t i = 0; i < operands.size(); ++i) {
-          if (!operands[i].objects.intersects(own_)) continue;
+          const bool is_copy = operands[i].objects.intersects(own_);
+          const bool holds_row = is_sequence(real_) && holds_copy(operands[i].objects - own_);
+          if (!is_copy && !holds_row) continue;
           allowed = allowed && original != nullptr && same_operation(*original, step) &&
                     original->arguments == step.arguments && !found->second.is_unknown &&
-                    allows(*original, i, operands);
+                    (!is_copy || allows(*original, i, operands)) &&
+                    (!holds_row || only_takes_apart(step, i, operands));
         }
       });
     }
@@ -113,6 +129,25 @@ class CopyUses {
   }
 
  private:
+  // Whether a row may be got out of one of these, as out of a pair that zip gives.
+  bool holds_copy(IndexSet holders) const {
+    const Heap& heap = survey_.inference.heap;
+    for (bool grew = true; std::exchange(grew, false);) {
+      for (const uint32_t id : IndexSet(holders)) {
+        grew |= holders.merge(heap.contents(heap[id]).objects);
+      }
+    }
+    return holders.intersects(own_);
+  }
+
+  static bool only_takes_apart(const Instruction& step, size_t position,
+                               const std::vector<Abstract>& operands) {
+    return step.op == Op::kMove || step.op == Op::kForEach || step.op == Op::kUnpack ||
+           (step.op == Op::kGetItem && position == 0 && operands[1].only(kWhole)) ||
+           (step.op == Op::kCallLibrary &&
+            among(step.name, {Operation::kEnumerate, Operation::kZip}));
+  }
+
   bool allows(const Instruction& step, size_t position, const std::vector<Abstract>& operands) {
     const Name& name = step.name;
     const bool is_array = !code_.empty();
@@ -146,9 +181,11 @@ class CopyUses {
         if (position != 0) return false;
         if (is_array)
           return may_change && name == Operation::kAppend && operands.size() == 2 && stores();
-        return among(name,
-                     {Operation::kGet, Operation::kItems, Operation::kKeys, Operation::kValues}) ||
-               (may_change && name.has(kChanges));
+        // An error would name the copy's class.
+        return py::hasattr(real_, std::string(name.text()).c_str()) &&
+               (among(name,
+                      {Operation::kGet, Operation::kItems, Operation::kKeys, Operation::kValues}) ||
+                (may_change && name.has(kChanges)));
       case Op::kCallLibrary:
         return among(name, {Operation::kLen, Operation::kBool, Operation::kEnumerate,
                             Operation::kZip, Operation::kAll, Operation::kAny}) ||
@@ -174,12 +211,63 @@ class CopyUses {
         !operand.only(kWhole)) {
       return {};
     }
+    if (!value->name.has(kBitwise) && !replaces(store, *item)) return {};
     if (value->op == Op::kCallLibrary && value->name == Operation::kMax)
       return {"max", value->arguments[1]};
     const bool combines = (value->op == Op::kInPlace || value->op == Op::kBinary) &&
                           (value->name == Operation::kPlus || value->name.has(kBitwise));
     if (!combines) return {};
     return {value->name.text(), value->arguments[1]};
+  }
+
+  // Whether the store is to the item that `read` gave, which has not changed since.
+  bool replaces(const Instruction& store, const Instruction& read) const {
+    std::span<const Instruction> before;  // The store, in its block.
+    const auto look_in = [&](const Block& block) {
+      for (size_t i = 0; i < block.size(); ++i) {
+        if (&block[i] == &store) before = std::span(block).first(i);
+      }
+    };
+    look_in(body_.body);
+    for_each_instruction(
+        body_.body, [&](const Instruction& step) { std::ranges::for_each(step.blocks, look_in); });
+    const auto place_of = [&](const Instruction* step) {
+      return std::ranges::find(before, step, [](auto& each) { return &each; }) - before.begin();
+    };
+    // Whether nothing from that place to the store does this.
+    const auto none_from = [&](ptrdiff_t place, const auto& does) {
+      bool none = place < std::ssize(before);
+      for (const Instruction& statement : before.subspan(place)) {
+        for_each_within(statement, [&](const Instruction& step) {
+          none &= !behaviours_.contains(&step) || !does(*behaviours_.at(&step));
+        });
+      }
+      return none;
+    };
+    const auto acts = [](const Behaviour& step) { return step.has_effect() || step.is_unknown; };
+    // Two registers, each as it is read at a place.
+    const auto are_alike = [&](const auto& self, Register one, Register other, ptrdiff_t from,
+                               ptrdiff_t to) -> bool {
+      if (one == other) {
+        return std::none_of(before.begin() + std::min(from, to),
+                            before.begin() + std::max(from, to),
+                            [&](auto& step) { return assigned_in(step).contains(one); });
+      }
+      const ptrdiff_t left = place_of(definitions_[one]);
+      const ptrdiff_t right = place_of(definitions_[other]);
+      return none_from(left, acts) && none_from(right, acts) &&
+             same_operation(before[left], before[right]) &&
+             std::ranges::equal(
+                 before[left].arguments, before[right].arguments,
+                 [&](Register a, Register b) { return self(self, a, b, left, right); });
+    };
+    const auto is_same = [&](size_t operand) {
+      return are_alike(are_alike, read.arguments[operand], store.arguments[operand],
+                       place_of(&read), std::ssize(before));
+    };
+    return store.op == Op::kSetItem &&
+           none_from(place_of(&read), [&](auto& step) { return step.mutated.intersects(own_); }) &&
+           is_same(0) && is_same(1);
   }
 
   // Items that only grow are at their greatest when they are copied back.
@@ -204,12 +292,30 @@ class CopyUses {
   const std::string code_;
   const IndexSet top_;
   const IndexSet own_;
+  std::map<const Instruction*, const Behaviour*> behaviours_;  // By the steps of `body_`.
   std::map<const Instruction*, Kinds> stores_;
 };
 
 }  // namespace
 
 bool extends_dict_plainly(py::handle type) {
+  // No step that a copy may take asks for these.
+  static const Names harmless = {"__annotate_func__",
+                                 "__annotations__",
+                                 "__annotations_cache__",
+                                 "__dict__",
+                                 "__doc__",
+                                 "__firstlineno__",
+                                 "__init__",
+                                 "__module__",
+                                 "__orig_bases__",
+                                 "__parameters__",
+                                 "__repr__",
+                                 "__slotnames__",
+                                 "__slots__",
+                                 "__static_attributes__",
+                                 "__str__",
+                                 "__weakref__"};
   if (!is_job_class(type) || is_job_class(py::type::handle_of(type)) ||
       PyType_FastSubclass(reinterpret_cast<PyTypeObject*>(type.ptr()), Py_TPFLAGS_DICT_SUBCLASS) ==
           0)
@@ -224,10 +330,10 @@ bool extends_dict_plainly(py::handle type) {
     if (py::len(each.attr("__bases__")) != 1) return false;
     for (const auto [key, member] : py::dict(each.attr("__dict__"))) {
       const auto word = key.cast<std::string>();
-      const bool is_harmless =
-          among(word, {"__init__", "__repr__", "__str__", "__doc__", "__module__", "__dict__"}) ||
-          (word == "__missing__" && name == "builtins.dict");
-      if (!is_harmless && (find_member(base, word) || (is_special(word) && is_behaviour(member))))
+      const bool is_inlined =
+          word == "__missing__" && name == "builtins.dict" && PyFunction_Check(member.ptr()) &&
+          current_run().source.definition_of(PyFunction_GET_CODE(member.ptr())) != nullptr;
+      if (!is_inlined && !harmless.contains(word) && (is_special(word) || find_member(base, word)))
         return false;
     }
   }
@@ -250,11 +356,7 @@ py::object plain_copy_of(py::handle object) {
     return rows.empty() ? py::object() : std::move(rows);
   }
   if (Py_IS_TYPE(object.ptr(), &PyDictProxy_Type)) {
-    PyObject* viewed = nullptr;
-    const visitproc note = [](PyObject* part, void* found) {
-      return *static_cast<PyObject**>(found) = part, 0;
-    };
-    PyDictProxy_Type.tp_traverse(object.ptr(), note, static_cast<void*>(&viewed));
+    PyObject* const viewed = parts_of(object).at(0).ptr();
     return PyDict_CheckExact(viewed) ? py::reinterpret_borrow<py::object>(viewed) : py::object();
   }
   if (!extends_dict_plainly(py::type::handle_of(object))) return {};
@@ -329,7 +431,8 @@ void Lowerer::check_copies() {
     const bool is_dict = PyDict_Check(container.copy.ptr());
     // An outer loop's iterator would notice that the dict is filled again.
     const bool fits =
-        is_dict ? !uses.is_changed() || !is_being_iterated(container.real) : !assumptions_.catches;
+        is_dict ? !uses.is_changed() || !is_being_iterated(container.real)
+                : !assumptions_.catches && !(uses.is_changed() && is_viewed(container.real));
     if (fits && uses.are_allowed()) {
       container.is_changed = uses.is_changed();
       uses.check_stores();

@@ -36,6 +36,8 @@ void Emitter::stop(std::string reason) {
 
 void Emitter::jump(const Jump& jump) {
   if (!reachable_) return;
+  // The driver would run a finally clause, so that is no exit.
+  if (jump.op == Op::kStop && !cleanups_.empty()) return stop("");
   if (jump.op == Op::kStop || jump.cleanups == cleanups_.size()) {
     effect({.op = jump.op, .index = jump.label});
     return;
@@ -76,6 +78,7 @@ void Emitter::atomically(const Body& body) {
 }
 
 void Emitter::branch(Register test, const Body& then, const Body& otherwise) {
+  const Scoped depth(branch_depth_, branch_depth_ + 1);
   Built yes = build(then);
   Built no = build(otherwise);
   Instruction instruction{.op = Op::kIf, .arguments = {test}};

@@ -20,6 +20,9 @@ struct Jump {
   size_t cleanups = 0;  // How many finally clauses enclose its target.
 };
 
+// The stop by which the nest's loop is left. Its label marks it, until the stops have been judged.
+inline constexpr Jump kExit = {Op::kStop, 1};
+
 class Emitter {
  public:
   using Body = std::function<void()>;
@@ -54,6 +57,8 @@ class Emitter {
   bool reachable() const { return reachable_; }
   uint32_t loop_depth() const { return loop_depth_; }
   uint32_t try_depth() const { return try_depth_; }
+  // How many branches and loops are open.
+  uint32_t choice_depth() const { return branch_depth_ + loop_depth_; }
 
   Function finish(uint32_t captures, uint32_t parameters);
 
@@ -83,6 +88,7 @@ class Emitter {
   std::set<Label> left_;
 
   uint32_t depth_ = 0;
+  uint32_t branch_depth_ = 0;
   uint32_t loop_depth_ = 0;
   uint32_t try_depth_ = 0;
   std::vector<Cleanup*> cleanups_;

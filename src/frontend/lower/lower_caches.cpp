@@ -1,13 +1,13 @@
 // Calls of a function behind functools.lru_cache. Pieces have no cache, and run the function.
 //
 // That gives the same results if it is pure, if no result can change, and if no two arguments are
-// equal as keys but differ, as 1 and 1.0 do. The inference shows the last for the loop. What the
-// driver calls it with is in the real cache, which is looked at when the job ends.
+// equal as keys but differ, as 1 and 1.0 do. The inference shows that for the loop, and
+// dropped_caches.h checks it for the driver.
 #include <algorithm>
 
-#include "base/text.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/lower/dropped_caches.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/purity.h"
 
@@ -16,77 +16,9 @@ namespace {
 
 using analysis::Kinds;
 
-// The name under which it is banned to cache by numbers.
-constexpr const char* kCachedNumbers = "<cached numbers>";
-
-bool subclasses_str(const JobSource& source) {
-  const auto is_base = [](const Node& node) {
-    return among(last_name(node), {"StrEnum", "UserString", "HTTPMethod"}) ||
-           (node.is_name("str") && (node.role == "bases" || node.parent->word("arg") == "type"));
-  };
-  return std::ranges::any_of(source.units(), [&](const auto& unit) {
-    return std::ranges::any_of(unit->tree->nodes, is_base);
-  });
-}
-
-py::object option_of(py::handle cache, const char* name) {
-  return cache.attr("cache_parameters")()[name];
-}
-
-int64_t count_of(py::handle cache, const char* name) {
-  return cache.attr("cache_info")().attr(name).cast<int64_t>();
-}
-
-// The dict of its entries is among these.
-std::vector<py::handle> dicts_in(py::handle cache) {
-  std::vector<py::handle> dicts;
-  const visitproc note = [](PyObject* part, void* found) {
-    if (PyDict_CheckExact(part)) static_cast<std::vector<py::handle>*>(found)->emplace_back(part);
-    return 0;
-  };
-  Py_TYPE(cache.ptr())->tp_traverse(cache.ptr(), note, &dicts);
-  return dicts;
-}
-
-// Whether a key's part cannot be taken for a different number of the kind that pieces passed.
-bool is_apart(py::handle part, Kinds numbers) {
-  PyObject* const raw = part.ptr();
-  if (PyBool_Check(raw)) return numbers == analysis::kBool;
-  if (PyLong_CheckExact(raw)) return numbers == analysis::kInt;
-  if (!PyFloat_CheckExact(raw)) return is_literal(part);
-  const double value = PyFloat_AS_DOUBLE(raw);
-  return numbers == analysis::kFloat ? value != 0 || !std::signbit(value)
-                                     : value != std::floor(value);
-}
-
-// Owed at the job's end, for one place in the keys of one cache.
-struct NumbersApart {
-  bool operator()() const {
-    // Otherwise an entry was dropped, or a call raised.
-    bool apart = count_of(cache, "misses") == count_of(cache, "currsize");
-    for (const py::handle entries : dicts_in(cache)) {
-      for (const py::handle key : entries) {
-        if (!PyTuple_Check(key.ptr()) || py::len(key) <= position) continue;
-        apart = apart && is_apart(PyTuple_GET_ITEM(key.ptr(), position), numbers);
-      }
-    }
-    return apart;
-  }
-
-  py::object cache;
-  size_t position = 0;
-  Kinds numbers = 0;
-};
-
-// False if an earlier pass has passed numbers of another kind there.
-bool owe(const NumbersApart& check) {
-  for (const NumbersApart* earlier : current_run().assumptions.checks<NumbersApart>()) {
-    if (earlier->cache.is(check.cache) && earlier->position == check.position)
-      return earlier->numbers == check.numbers;
-  }
-  current_run().assumptions.add(kCachedNumbers, check);
-  return true;
-}
+// What a result may be made of. The library's objects are looked at when the driver gets one.
+constexpr Kinds kFixed = (analysis::kScalars & ~analysis::kBuilt) | analysis::kRecord;
+constexpr Kinds kOfLibrary = analysis::kBuilt | analysis::kForeign;
 
 }  // namespace
 
@@ -96,12 +28,15 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
   // One without arguments, such as a loader of settings, is its result once it has been called.
   const bool is_loader =
       !has_arguments && !source_.has_word("cache_info") && !source_.has_word("cache_clear");
-  const auto has_result = [](py::handle entries) { return entries.contains(py::tuple()); };
-  if (is_loader && count_of(callee, "currsize") == 1 &&
-      std::ranges::any_of(dicts_in(callee), has_result)) {
-    return read_object(callee(), name + "()");
+  const auto results = is_loader ? results_in_cache(callee) : decltype(results_in_cache(callee))();
+  if (results.size() == 1 && py::tuple().equal(results[0].first) &&
+      DroppedCaches::of_this_run().drop(callee, {})) {
+    return read_object(py::reinterpret_borrow<py::object>(results[0].second), name + "()");
   }
-  const bool is_first_use = is_loader && count_of(callee, "misses") == 0;
+  const bool is_first_use = is_loader && [&] {
+    const Scoped looking(splitter_is_looking, true);
+    return callee.attr("cache_info")().attr("misses").cast<int64_t>() == 0;
+  }();
   const Operand function = Operand::live(callee.attr("__wrapped__"));
   if (!is_pure_function(function.object, source_, current_run().arguments))
     throw Unsupported{"the cached function " + name + ", which is not plainly pure", is_first_use};
@@ -144,32 +79,40 @@ void Lowerer::check_caches() {
            library_name(result_.definitions.classes[heap[id].index].attr("_member_type_")) ==
                "builtins.object";
   };
+  const auto keep = [&](PyObject* cache) { outdated_ |= assumptions_.cached.insert(cache).second; };
+  std::map<PyObject*, CacheUse> uses;
   for (const CacheKey& key : cache_keys_) {
     const analysis::Abstract value = survey.registers_of(key.function).at(key.value);
-    bool holds = false;
+    CacheUse& use = uses[key.cache.ptr()];
     if (key.position == SIZE_MAX) {
-      // Every caller gets the same object.
-      const analysis::IndexSet reached = heap.reach(value);
-      holds = std::ranges::all_of(reached, is_fixed);
-    } else {
-      constexpr Kinds kExact = analysis::kNone | analysis::kStr | analysis::kBytes |
-                               analysis::kinds_of(Kind::kDate) | analysis::kNumbers;
-      const bool is_typed = py::bool_(option_of(key.cache, "typed"));
-      Kinds numbers = value.kinds & analysis::kNumbers;
-      if ((numbers & analysis::kHuge) != 0) numbers = (numbers & ~analysis::kHuge) | analysis::kInt;
-      // A lone int or text is its own key, which no other type's equals.
-      if (is_typed || key.is_lone) numbers &= ~analysis::kInt;
-      if (is_typed) numbers &= ~analysis::kBool;
-      const bool texts_differ = (value.kinds & analysis::kStr) != 0 && !is_typed && !key.is_lone &&
-                                subclasses_str(source_);
-      holds = (value.kinds & ~kExact) == 0 && std::ranges::all_of(value.objects, is_plain_member) &&
-              !texts_differ &&
-              ((numbers & analysis::kFloat) == 0 || key.function == program_.body) &&
-              (numbers == 0 ||
-               (std::has_single_bit(numbers) && !current_run().banned.contains(kCachedNumbers) &&
-                !source_.has_word("cache_clear") && owe({key.cache, key.position, numbers})));
+      // Every caller gets the same object. Of the library's, pieces change only arrays.
+      const analysis::Abstract all = heap.everything_in(value);
+      const Kinds allowed = kFixed | (survey.inference.has_arrays ? 0 : kOfLibrary);
+      if ((all.kinds & ~allowed) != 0 || !std::ranges::all_of(all.objects, is_fixed))
+        keep(key.cache.ptr());
+      use.gives_library_objects |= (all.kinds & kOfLibrary) != 0;
+      continue;
     }
-    if (!holds) outdated_ = assumptions_.cached.insert(key.cache.ptr()).second || outdated_;
+    constexpr Kinds kExact = analysis::kNone | analysis::kStr | analysis::kBytes |
+                             analysis::kinds_of(Kind::kDate) | analysis::kNumbers;
+    if ((value.kinds & ~kExact) != 0 || !std::ranges::all_of(value.objects, is_plain_member) ||
+        ((value.kinds & analysis::kFloat) != 0 && key.function != program_.body)) {
+      keep(key.cache.ptr());
+    }
+    // Those that a value of another type, or a zero of another sign, can be taken for. A lone int
+    // or text is its own key.
+    Kinds open = value.kinds & ~analysis::kHuge;
+    if ((value.kinds & analysis::kHuge) != 0) open |= analysis::kInt;
+    if (key.is_lone) open &= ~(analysis::kInt | analysis::kStr);
+    const bool is_typed = py::bool_(key.cache.attr("cache_parameters")()["typed"]);
+    if (is_typed) open &= analysis::kFloat;
+    if (open != 0 || (!is_typed && !value.objects.empty()))
+      use.numbers[key.position] |= open & analysis::kNumbers;
+  }
+  for (const auto& [cache, use] : uses) {
+    if (!outdated_ &&
+        !DroppedCaches::of_this_run().drop(py::reinterpret_borrow<py::object>(cache), use))
+      keep(cache);
   }
 }
 

@@ -134,8 +134,7 @@ Operand Lowerer::call_expression(const Node& node) {
         receiver, [&](const Operand& each) { return call_here(attribute(each, name, &function)); });
   }
   // CPython looks the method up before it evaluates the arguments.
-  if ((out_->try_depth() > 0 || function_ != program_.body) && !has_plain_arguments(node))
-    require_method(receiver, function);
+  if (!has_plain_arguments(node) && may_be_caught()) require_method(receiver, function);
   const size_t assignments = set_attributes_.count(name);
   const size_t inlined = activations_.size();
   return with_arguments(node, {}, [&](Arguments given) {
@@ -157,7 +156,7 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
   if (callee.form == Form::kChoice)
     return for_each_choice(callee, [&](const Operand& each) { return call(each, arguments); });
   if (callee.form == Form::kConstant && callee.object.is_none() && function_ == program_.body) {
-    out_->stop("");
+    fail();
     return callee;
   }
   if (callee.form == Form::kBound) {
@@ -426,6 +425,8 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments,
   }
   const Node& node = *definition(function);
   std::vector<Operand> values = bind(function, std::move(arguments));
+  if (function.object.is(Models::get().helper("to_list"))) ask_length(values[0]);
+  if (function.object.is(Models::get().helper("extend"))) ask_length(values[1]);
   const py::object self =
       values.front().form == Form::kInstance ? values.front().object : py::object();
   const bool recursive =

@@ -107,7 +107,7 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
   assign_local(callee, self, object);
   if (!body.empty()) {
     const Operand result = inline_body(callee, body);
-    when(compare("is", result, Operand::none()), {}, [&] { out_->stop(""); });
+    when(compare("is", result, Operand::none()), {}, [&] { fail(); });
   }
   return object;
 }

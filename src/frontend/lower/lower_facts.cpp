@@ -75,8 +75,6 @@ void Lowerer::describe_variables() {
 
   for (const Function& function : program_.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
-      stops_for_code_ =
-          stops_for_code_ || (instruction.op == Op::kStop && !instruction.name.empty());
       if (defaults_dropped_ && instruction.op == Op::kTry) {
         unusable_ = "a function with default arguments is used as a value beside a try statement";
       }
@@ -88,8 +86,8 @@ void Lowerer::describe_variables() {
 }
 
 void Lowerer::describe_uses(ClassFlow& flow) {
-  // The driver runs code that was not lowered, which may look at anything.
-  if (stops_for_code_ || stop_reads_state_) return;
+  judge_stops(flow);
+  if (hides_code_ || exit_reads_state_) return;
   std::vector<VariableFacts>& facts = result_.lowered.facts;
   for (VariableIndex index = 0; index < facts.size(); ++index) {
     describe_uses(index, flow);

@@ -59,7 +59,8 @@ bool may_yield_twice_in_a_turn(const Node& loop) {
   return yields > 1;
 }
 
-// Whether the job may go on after the nest's last loop has ended before its items did.
+}  // namespace
+
 bool may_be_left(const Nest& nest, const JobSource& source) {
   bool may = may_end_early(nest);
   for (py::object frame = nest.back().frame; !may && !frame.is_none();
@@ -72,8 +73,6 @@ bool may_be_left(const Nest& nest, const JobSource& source) {
   }
   return may;
 }
-
-}  // namespace
 
 void Lowerer::describe_keys(VariableIndex index, Sight sight) {
   VariableFacts& facts = result_.lowered.facts[index];

@@ -209,7 +209,7 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
                        given);
   }
   const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);
-  if (model == nullptr || (model->errors_differ && model->lazy && out_->try_depth() > 0))
+  if (model == nullptr || (model->errors_differ && model->lazy && may_be_caught()))
     return std::nullopt;
   if (!calls_ours && std::ranges::none_of(given, is_generator) &&
       !(model->lazy && is_better_inlined(name))) {
@@ -323,6 +323,7 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
             emit(Op::kCompare, {given[1], Operand::constant(py::str(fields[i].name))}, "=="),
             [&] { return use(object, fields[i].name); }, [&] { return from(i + 1); });
       };
+      call_helper("require_plain_text", {given[1]});
       return from(0);
     };
     const Typed plain = [&](const Operand& object) {
@@ -386,7 +387,7 @@ Operand Lowerer::print(const Arguments& arguments) {
   for (const Operand& value : arguments.positional) {
     if (!parts.empty()) parts.push_back(options["sep"]);
     // What comes before an argument is written even if its text raises, and the job may go on.
-    if (!parts.empty() && (out_->try_depth() > 0 || function_ != program_.body))
+    if (!parts.empty() && may_be_caught())
       write_to(file.attr("write"), emit(Op::kConcatenate, std::exchange(parts, {})));
     parts.push_back(emit(Op::kFormat, {value, Operand::constant(py::str())}, "s"));
   }

@@ -151,7 +151,7 @@ Operand Lowerer::read_name(const std::string& name) {
   if (local->single && local->operand) return *local->operand;
   if (local->place) return read_place(*local->place, name, activation);
   if (local->single) throw Unsupported{"a read of " + name + " before it is assigned"};
-  if (local->bound != kNoRegister) out_->branch(local->bound, {}, [&] { out_->stop(""); });
+  if (local->bound != kNoRegister) out_->branch(local->bound, {}, [&] { fail(); });
   return Operand::in(out_->value({.op = Op::kMove, .arguments = {local->reg}}));
 }
 
@@ -341,10 +341,8 @@ Register Lowerer::reg(const Operand& operand) {
     case Form::kError:
       if (definition(Operand::live(find_member(operand.object, "__init__")->value)) != nullptr)
         throw Unsupported{"an exception that is kept, whose class has its own __init__"};
-      // Each use would make another.
-      if (std::exchange(operand.activation->emitter, out_) != nullptr)
-        throw Unsupported{"an exception that is kept twice"};
-      return construct(operand.object, {part_of_error(operand, "args").items}).reg;
+      outdated_ |= assumptions_.keeping_handlers.insert(operand.node).second;
+      throw Unsupported{"an exception that is kept"};
     case Form::kChoice:
       throw Unsupported{"a method or a class from a table, used as a value"};
     case Form::kStructTime:

@@ -269,7 +269,8 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
     if (is_frozen_class(type) || !takes_attribute(type, name)) {
       throw Unsupported{"an assignment to " + name};
     }
-    if (!exploded) return plain(target);
+    // A dict's copy has its own, such as `default_factory`.
+    if (!exploded || (member && !is_job_class(member->owner))) return plain(target);
     const Place place = Place::attribute(target.object, name);
     if (!has_own(target.object, name)) {
       if (!may_be_born(type, name) || function_ != program_.body ||
@@ -311,7 +312,9 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
   const bool serves_none =
       among(member, {"__bool__", "__len__", "__eq__", "__ne__", "__str__", "__repr__"});
   if (rest.none && !rest.other && !serves_none) {
-    when(compare("is", receiver, Operand::none()), [&] { out_->stop(""); });
+    // An operator may yet ask its other side.
+    when(compare("is", receiver, Operand::none()),
+         [&] { is_operator(member) || member == kOnlyNumbered ? out_->stop("") : fail(); });
   }
   // No register can hold a generator. So the branches only say which was taken.
   const auto gives_generator = [&](const py::object& each) {

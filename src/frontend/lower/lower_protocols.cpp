@@ -117,6 +117,11 @@ std::optional<Operand> Lowerer::call_of_protocol(const std::string& name, Argume
   if (arguments.positional.size() != 1) return std::nullopt;
   Operand& first = arguments.positional.front();
   if (first.form != Form::kRegister && !class_of(first)) return std::nullopt;
+  // The others make room for the items first.
+  static const Names only_walk = {"builtins.all",  "builtins.any", "builtins.enumerate",
+                                  "builtins.iter", "builtins.max", "builtins.min",
+                                  "builtins.set",  "builtins.sum", "math.fsum"};
+  if (walkers.contains(name) && !only_walk.contains(name)) ask_length(first);
   if (walkers.contains(name)) first = own_iterator(first, std::identity());
   if (!arguments.names.empty()) return std::nullopt;
   const auto plain = [&](const Operand& value) { return emit(Op::kCallLibrary, {value}, name); };
@@ -150,6 +155,15 @@ Operand Lowerer::length(const Operand& container) {
     return result.is_length ? result : call_helper("checked_length", {result});
   };
   return special_method(container, "__len__", {}, checked, plain);
+}
+
+// As list() does before it goes through an object. The driver runs a record at which that fails.
+void Lowerer::ask_length(const Operand& iterable) {
+  const auto ask = [&](const Operand&, const Operand& self) {
+    stop_on("builtins.BaseException", [&] { call_helper("require_room", {length(self)}); });
+    return Operand::none();
+  };
+  with_method(iterable, "__len__", {}, ask, [](const Operand&) { return Operand::none(); });
 }
 
 Operand Lowerer::membership(const std::string& relation, const Operand& item,
@@ -202,6 +216,9 @@ Operand Lowerer::enum_by_value(const py::object& type, const Operand& value) {
     if (!combinations) combinations = Models::get().helper("combine_flags")(type, give_up);
     by_value = combinations;
     checked_as(value, "builtins.int");
+    // An empty combination keeps the value that first asks for it.
+    if (!py::list(type.attr("__members__").attr("values")()).contains(by_value[py::int_(0)]))
+      when(compare("is", value, Operand::constant(py::bool_(false))), [&] { out_->stop(""); });
   }
   const Operand members = read_object(by_value, name_for_people(type));
   Operand found;

@@ -1,6 +1,7 @@
 // The job's own exceptions, where a handler in the same loop takes them. The handler is lowered at
 // the raise statement, and is given the exception's parts, so nothing is made or raised.
 #include <algorithm>
+#include <ranges>
 
 #include "base/text.h"
 #include "frontend/classes.h"
@@ -53,10 +54,11 @@ size_t count_mentions(const Node& node, const std::string& name) {
 void Lowerer::set_part_of_error(const Operand& error, const std::string& name,
                                 const Operand& value) {
   const auto member = find_member(error.object, name);
-  const auto constructors = std::span(inlining_).subspan(
-      std::min<size_t>(error.activation->loop_depth, inlining_.size()));
+  const auto& making = error.activation->making;
   const auto runs_once = [](const Activation* call) { return is_straight(*call->function); };
-  if (error.activation->consumed || !std::ranges::all_of(constructors, runs_once) ||
+  // The lowering makes branches of its own, as for starred arguments.
+  if (!making || making->second != out_->choice_depth() || function_ != program_.body ||
+      !std::ranges::all_of(inlining_ | std::views::drop(making->first), runs_once) ||
       (member && name != "args" && !is_literal(member->value))) {
     throw Unsupported{"this assignment to an exception"};
   }
@@ -82,7 +84,7 @@ Operand Lowerer::message_of(const Operand& error) {
 
 Operand Lowerer::make_error(const py::object& type, Arguments arguments) {
   Activation& parts = activations_.emplace_back();
-  parts.loop_depth = inlining_.size();
+  parts.making = {inlining_.size(), out_->choice_depth()};
   parts.locals["args"].operand = Operand::tuple(arguments.positional);
   Operand error{.form = Form::kError, .object = type, .activation = &parts};
   const Operand constructor = Operand::live(find_member(type, "__init__")->value);
@@ -94,7 +96,7 @@ Operand Lowerer::make_error(const py::object& type, Arguments arguments) {
   } else if (!arguments.names.empty()) {
     throw Unsupported{"keywords for " + name_for_people(type)};
   }
-  parts.consumed = true;
+  parts.making.reset();
   return error;
 }
 
@@ -128,10 +130,15 @@ bool Lowerer::raise_to_handler(const Node& node) {
         return type.object.attr("__mro__").contains(caught);
       };
       if (std::ranges::none_of(classes, takes_it)) continue;
+      if (handler == nullptr) {
+        assumptions_.raises_own = raised_own;
+        return out_->stop(""), true;
+      }
+      if (std::ranges::count(raised->list("args"), Syntax::kStarred, &Node::kind) > 0) return false;
       return run_handler(Attempt(*attempt), *handler, [&] {
         assumptions_.raises_own = raised_own;
         const Scoped site(call_site_, raised);
-        return make_error(type.object, &named == raised ? Arguments() : arguments_of(*raised, {}));
+        return make_error(type.object, &named == raised ? Arguments() : arguments_of(*raised));
       });
     }
   }
@@ -159,7 +166,12 @@ bool Lowerer::run_handler(const Attempt& attempt, const Node& handler,
   });
   if (!fits) return false;
 
-  const Operand error = make();
+  Operand error = make();
+  error.node = &handler;
+  if (assumptions_.keeping_handlers.contains(&handler) &&
+      definition(Operand::live(find_member(error.object, "__init__")->value)) == nullptr) {
+    error.reg = construct(error.object, {part_of_error(error, "args").items}).reg;
+  }
   const Scoped current(here_, &owner);
   const Scoped level(level_, attempt.level);
   const Scoped callers(inlining_, attempt.inlining);

@@ -154,7 +154,8 @@ void Lowerer::read_settings_directly() {
         return std::ranges::any_of(
             classes, [&](uint32_t type) { return program_.classes[type].kind == kind; });
       };
-      if (rest.other || may_be(ClassKind::kEnum)) return;
+      // A stop in place of an AttributeError would hide the handler from the analysis.
+      if (rest.other || (rest.none && assumptions_.catches) || may_be(ClassKind::kEnum)) return;
       const auto source = census.source(classes, read.name);
       Instruction direct{.op = Op::kLoad};
       if (const auto* maker = std::get_if<Instruction>(&source)) {

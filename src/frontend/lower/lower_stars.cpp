@@ -82,8 +82,17 @@ Operand Lowerer::as_keywords(const Operand& mapping, std::vector<std::string> ex
   return keywords;
 }
 
-Arguments Lowerer::arguments_of(const Node& call, const Operand& callee) {
+Arguments Lowerer::arguments_of(const Node& call) {
+  auto [arguments, starred] = starred_arguments(call, {});
+  if (!starred.empty()) throw Unsupported{"a call with these *arguments"};
+  return std::move(arguments);
+}
+
+// With the positions of those that have yet to be spread.
+std::pair<Arguments, std::vector<size_t>> Lowerer::starred_arguments(const Node& call,
+                                                                     const Operand& callee) {
   Arguments arguments;
+  std::vector<size_t> starred;
   for (const Node* argument : call.list("args")) {
     if (argument->kind != Syntax::kStarred) {
       arguments.positional.push_back(expression(*argument));
@@ -95,11 +104,11 @@ Arguments Lowerer::arguments_of(const Node& call, const Operand& callee) {
       continue;
     }
     const bool runs_now = many.form == Form::kGenerator && call.list("args").size() > 1;
-    for (const size_t index : runs_now ? arguments.starred : std::vector<size_t>()) {
+    for (const size_t index : runs_now ? starred : std::vector<size_t>()) {
       arguments.positional[index] = listed(arguments.positional[index]);
     }
     if (runs_now || may_change_before_the_call(*argument)) many = listed(many);
-    arguments.starred.push_back(arguments.positional.size());
+    starred.push_back(arguments.positional.size());
     arguments.positional.push_back(std::move(many));
   }
   for (const Node* keyword : call.list("keywords")) {
@@ -118,11 +127,11 @@ Arguments Lowerer::arguments_of(const Node& call, const Operand& callee) {
     arguments.names.insert(arguments.names.end(), value.names.begin(), value.names.end());
     arguments.values.insert(arguments.values.end(), value.items.begin(), value.items.end());
   }
-  for (const size_t index : arguments.starred) {
+  for (const size_t index : starred) {
     Operand& many = arguments.positional[index];
     if (many.form == Form::kGenerator) many = listed(many);
   }
-  return arguments;
+  return {std::move(arguments), std::move(starred)};
 }
 
 Operand Lowerer::listed(const Operand& starred) {
@@ -157,8 +166,7 @@ std::optional<std::pair<size_t, size_t>> Lowerer::arity_of(const Operand& callee
 
 // Several starred arguments are taken to be equally long, as two points are.
 Operand Lowerer::with_arguments(const Node& call, const Operand& callee, const Caller& caller) {
-  Arguments given = arguments_of(call, callee);
-  const std::vector<size_t> starred = std::exchange(given.starred, {});
+  auto [given, starred] = starred_arguments(call, callee);
   if (starred.empty()) return caller(std::move(given));
 
   const size_t plain = given.positional.size() - starred.size();

@@ -54,7 +54,7 @@ void Lowerer::statements(Nodes block) {
       out_->atomically([&] { statement(*node); });
     } catch (const Unsupported& unsupported) {
       if (unsupported.is_first_use && function_ == program_.body) {
-        stops_for_code_ = stops_for_first_use_ = true;
+        hides_code_ = stops_for_first_use_ = true;
         return out_->stop("");
       }
       out_->stop(fmt::format("line {}: pieces cannot run {}", line_.line, unsupported.what));
@@ -166,46 +166,6 @@ void Lowerer::return_value(const Node* value) {
   here_->on_return(result);
 }
 
-// The driver works out the value. The stop is preceded by reads of this turn's locals that it will
-// use, so that what they were made from is kept for it (transform/normalize/stops.cpp).
-void Lowerer::return_in_driver(const Node& node) {
-  const auto read = [&](const auto& self, const Operand& value) -> void {
-    stop_reads_state_ |= value.form == Form::kClosure || value.form == Form::kGenerator;
-    if (value.form == Form::kRegister) out_->value({.op = Op::kMove, .arguments = {value.reg}});
-    for (const Operand& item : value.items) {
-      self(self, item);
-    }
-  };
-  if (const Node* value = node.child("value")) {
-    // If it raises, the driver goes on in a handler that pieces may never reach.
-    stop_reads_state_ |= out_->try_depth() > 0 && value->kind != Syntax::kConstant;
-    for (const auto& [name, local] : here_->locals) {
-      if (local.place || !mentions(*value, name)) continue;
-      if (local.operand) read(read, *local.operand);
-      if (local.reg != kNoRegister) read(read, Operand::in(local.reg));
-    }
-  }
-  out_->stop("");
-}
-
-// Where nothing in the loop can catch it, the driver may as well build the exception too.
-void Lowerer::raise(std::initializer_list<const Node*> details,
-                    const std::function<Register()>& exception) {
-  if (out_->try_depth() > 0 || function_ != program_.body) {
-    return out_->effect({.op = Op::kRaise, .arguments = {exception()}});
-  }
-  for (const Node* detail : details) {
-    if (detail == nullptr) continue;
-    walk(*detail, [&](const Node& node) {
-      if (node.kind != Syntax::kName) return true;
-      const bool is_callee = node.role == "func" && node.parent == detail;
-      stop_reads_state_ |= !is_callee || owner_of(node.word("id"), *here_->function) != nullptr;
-      return true;
-    });
-  }
-  out_->stop("");
-}
-
 void Lowerer::assign(const Node& target, const Operand& value) {
   if (target.kind == Syntax::kName) {
     cover(target);
@@ -239,7 +199,7 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, Nodes targets) {
     return unpack(value, static_cast<uint32_t>(count));
   }
   const Operand all = listed(value);
-  when(compare("<", length(all), number(count - 1)), [&] { out_->stop(""); });
+  when(compare("<", length(all), number(count - 1)), [&] { fail(); });
   for (ptrdiff_t i = 0; i < count; ++i) {
     const Operand end = i + 1 == count ? Operand::none() : number(i + 1 - count);
     parts.push_back(subscript(all, i == star

@@ -234,13 +234,13 @@ Operand Lowerer::waiting(const Operand& iterable) {
 
 // A method is looked up after its arguments. This fails first, where that would.
 void Lowerer::require_method(const Operand& receiver, const Node& method) {
-  const auto fail = [&](const Operand& lacking) {
+  const auto look_up = [&](const Operand& lacking) {
     call_builtin_method(lacking, method.word("attr"), {});
     out_->stop("");
   };
   if (receiver.form == Form::kConstant || receiver.form == Form::kTuple) {
     const py::object like = receiver.form == Form::kTuple ? py::tuple() : receiver.object;
-    if (!py::hasattr(like, method.word("attr").c_str())) fail(receiver);
+    if (!py::hasattr(like, method.word("attr").c_str())) look_up(receiver);
   }
   if (const std::string& name = method.word("attr");
       receiver.form == Form::kRecord && !name.starts_with('_') && !is_record_method(name) &&
@@ -257,7 +257,7 @@ void Lowerer::require_method(const Operand& receiver, const Node& method) {
     when(test, [&] { out_->stop(""); });
   }
   if ((lacking & analysis::kNone) == 0) return;
-  when(compare("is", receiver, Operand::none()), [&] { fail(Operand::none()); });
+  when(compare("is", receiver, Operand::none()), [&] { look_up(Operand::none()); });
 }
 
 void Lowerer::check_timing(ClassFlow& flow) {

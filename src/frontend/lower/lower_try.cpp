@@ -15,19 +15,33 @@ bool Lowerer::in_try(const Node& statement) const {
   return false;
 }
 
-// Whether a handler in the loop may see what is raised here, if need be through a call.
+// Whether a handler in the loop may see what is raised here, if need be through a call. If not, any
+// exception leaves the whole record to the driver, so it does not matter which comes first, or what
+// was done before it. A handler that runs at its `raise` counts, though it leaves no kTry.
 bool Lowerer::may_be_caught() {
-  if (out_->try_depth() > 0) return true;
+  if (out_->try_depth() > 0 || !attempts_.empty()) return true;
   if (function_ == program_.body) return false;
   lets_errors_out_ = lets_errors_out_ || !assumptions_.catches;
   return assumptions_.catches;
 }
 
+void Lowerer::within(Attempt attempt, const Body& body) {
+  std::vector<Attempt> attempts = attempts_;
+  attempts.emplace_back(std::move(attempt)).depth = out_->try_depth();
+  const Scoped enclosing(attempts_, std::move(attempts));
+  body();
+}
+
 // For an error that CPython would raise otherwise than `body` does, and the job might catch.
 void Lowerer::stop_on(const char* error, const Body& body) {
   if (!may_be_caught()) return body();
-  out_->try_except({out_->constant(Value::library(error))}, body, [&](Register) {
+  const Attempt guard{.handlers = {{nullptr, {library_object(error)}}},
+                      .outer_depth = out_->try_depth(),
+                      .end = {.label = out_->new_label()}};
+  const auto guarded = [&] { within(guard, body); };
+  out_->try_except({out_->constant(Value::library(error))}, guarded, [&](Register) {
     if (function_ == program_.body) return out_->stop("");
+    hides_code_ = true;
     // A function with a kStop is not split. No handler in a piece takes this, so it stops too.
     const Register uncaught = out_->constant(Value::library("builtins.BaseException"));
     out_->effect({.op = Op::kRaise, .arguments = {uncaught}});
@@ -71,12 +85,7 @@ void Lowerer::try_except(const Node& node) {
     handlers.push_back(handler);
     std::ranges::copy(exception_classes(caught), std::back_inserter(classes));
   }
-  const auto body = [&] {
-    std::vector<Attempt> attempts = attempts_;
-    attempts.emplace_back(std::move(attempt)).depth = out_->try_depth();
-    const Scoped enclosing(attempts_, std::move(attempts));
-    statements(node.list("body"));
-  };
+  const auto body = [&] { within(std::move(attempt), [&] { statements(node.list("body")); }); };
   const auto on_error = [&](Register error) {
     std::vector<Register> handling = here_->handling;
     handling.push_back(error);
@@ -102,7 +111,7 @@ void Lowerer::with_statement(const Node& node, Nodes items) {
   if (callee.form == Form::kLive && library_name(callee.object) == "contextlib.suppress" &&
       manager.list("keywords").empty() && !manager.list("args").empty()) {
     assumptions_.catches = true;
-    return out_->try_except(exception_classes(arguments_of(manager, {}).positional), body,
+    return out_->try_except(exception_classes(arguments_of(manager).positional), body,
                             [](Register) {});
   }
   const auto refuse = [](const Operand&) -> Operand { throw Unsupported{"a with statement"}; };

@@ -98,35 +98,6 @@ bool changes_source(const LiveLoop& loop, py::handle source) {
          });
 }
 
-// Whether the loop over a groupby at `level` may be left with a group that is read later.
-bool may_keep_group(const Nest& nest, size_t level, bool is_stored) {
-  if (!is_groupby(*nest[level].loop) || level + 1 == nest.size()) return false;
-  const Node& loop = *nest[level + 1].loop;
-  const Node& target = loop.at("target");
-  const std::string& group =
-      (target.list("elts").empty() ? &target : target.list("elts").back())->word("id");
-  const auto leaves = [&](const Node& exit) {
-    const Node* owner = exit.parent;
-    while (exit.kind == Syntax::kBreak && !owner->is_loop()) {
-      owner = owner->parent;
-    }
-    return exit.kind == Syntax::kBreak
-               ? owner == &loop
-               : exit.kind == Syntax::kReturn && &exit.enclosing_scope() == &loop.enclosing_scope();
-  };
-  bool keeps = false;
-  walk(loop, [&](const Node& exit) {
-    if (!leaves(exit)) return true;
-    keeps |= is_stored;
-    walk(exit, [&](const Node& node) {
-      keeps |= node.is_name(group) && node.role != "args" && node.role != "iter";
-      return true;
-    });
-    return false;
-  });
-  return keeps;
-}
-
 // A pass frees what the loop lets go of at another time, if at all.
 void refuse_finalisers(const Nest& nest, const LiveLoop& loop) {
   const auto check = [](const std::string& name, const py::object& value) {
@@ -280,7 +251,7 @@ void Lowerer::lower_rest() {
   const bool may_leave = rest_->drains && loop.list("orelse").empty();
   const Label whole = out_->new_label();
   const auto turn = [&](const Operand& item) {
-    lower_turn(0, item, may_leave ? out_->exit(Op::kLeave, whole) : Jump{Op::kStop});
+    lower_turn(0, item, may_leave ? out_->exit(Op::kLeave, whole) : kExit);
   };
   out_->block(whole, [&] {
     if (rest_->drains) return run_generator(expression(loop.at("iter")), turn);
@@ -442,7 +413,7 @@ bool Lowerer::may_be_out_of_step(size_t last_inner) const {
   if (is_open && source_.assigns_outer_names()) return false;
   if (source_.names_decimal_context() && analysis::Survey(result_.lowered).inference.has_refusals())
     return false;
-  if (may_keep_group(nest_, last_inner, assumptions_.groups_are_iterators)) return false;
+  if (is_groupby(*nest_[last_inner].loop) && may_keep_iterator()) return false;
   for (VariableIndex index = 0; index < origins_.size(); ++index) {
     const VariableOrigin& origin = origins_[index];
     const VariableFacts& facts = result_.lowered.facts[index];
@@ -457,7 +428,7 @@ bool Lowerer::may_be_out_of_step(size_t last_inner) const {
       return false;
     }
   }
-  return first_printing_level_ > last_inner && !stops_for_code_ &&
+  return first_printing_level_ > last_inner && !hides_code_ &&
          !(entries_ && changes_source(result_, entries_->owner));
 }
 

@@ -44,6 +44,7 @@ struct Assumptions {
   std::set<Place> closed_over;  // As in LiveLoop.
   // For a method that is looked up late, the kinds of receivers that may lack it.
   std::map<const Node*, analysis::Kinds> lacking;
+  std::set<const Node*> keeping_handlers;  // Those that need their exception as an object.
   bool keeps_step = false;       // Some generator may not be run ahead of what takes its items.
   bool keeps_iterators = false;  // Some container changes while an iterator over it waits.
   bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
@@ -63,6 +64,9 @@ inline constexpr const char* kOnlyNumbered = "<itself>";
 bool is_generator_of_numbers(py::handle object);  // A seeded random.Random.
 
 bool is_logger(py::handle object);  // One that has only the library's code.
+
+// Whether the job may go on after the nest's last loop has ended before its items did.
+bool may_be_left(const Nest& nest, const JobSource& source);
 
 // Whether an instruction can call the special method too, so that it need not be inlined.
 bool is_operator(const std::string& method);
@@ -98,7 +102,8 @@ class Lowerer {
     std::string member;
   };
 
-  // A try statement whose body is being lowered, with what its handlers are lowered in.
+  // A try statement whose body is being lowered, with what its handlers are lowered in. Or the body
+  // of a stop_on, whose one handler is null.
   struct Attempt {
     std::vector<std::pair<const Node*, std::vector<py::object>>> handlers;  // With their classes.
     uint32_t outer_depth = 0;  // Of kTry instructions: around it,
@@ -131,7 +136,7 @@ class Lowerer {
   enum class Sight : uint8_t { kSeen, kSeemsUnseen, kUnseen };
 
   // lowerer.cpp: the nest.
-  void lower_turn(size_t level, const Operand& item, Jump leave = {Op::kStop});
+  void lower_turn(size_t level, const Operand& item, Jump leave = kExit);
   void lower_body();
   void lower_rest();
   SourceLine line_of(const Node& node);
@@ -199,13 +204,21 @@ class Lowerer {
   void loop_body(const Node& node, Activation::Loop exits);
 
   void return_value(const Node* value);
+
+  // lower_stops.cpp
+  void judge_stops(ClassFlow& flow);
+  bool only_gathers(const Node& value);
+  void leave_to_driver(const Node& value);
+  void fail();
   void return_in_driver(const Node& node);
   void raise(std::initializer_list<const Node*> details,
              const std::function<Register()>& exception);
+  bool may_keep_iterator() const;
 
   // lower_try.cpp
   bool in_try(const Node& statement) const;
   bool may_be_caught();
+  void within(Attempt attempt, const Body& body);
   void stop_on(const char* error, const Body& body);
   void try_statement(const Node& node);
   void try_except(const Node& node);
@@ -356,7 +369,9 @@ class Lowerer {
   Operand call_eval(const Node& call);
 
   // lower_stars.cpp
-  Arguments arguments_of(const Node& call, const Operand& callee);
+  Arguments arguments_of(const Node& call);
+  std::pair<Arguments, std::vector<size_t>> starred_arguments(const Node& call,
+                                                              const Operand& callee);
   std::vector<std::string> parameters_left(const Operand& callee, const Arguments& given) const;
   Operand as_keywords(const Operand& mapping, std::vector<std::string> expected);
   Operand listed(const Operand& starred);
@@ -381,6 +396,7 @@ class Lowerer {
                          const Typed& otherwise);
   Operand own_iterator(const Operand& iterable, const Typed& otherwise);
   Operand length(const Operand& container);
+  void ask_length(const Operand& iterable);
   Operand membership(const std::string& relation, const Operand& item, const Operand& container);
   Operand get_item(const Operand& container, const Operand& index);
   void set_item(const Operand& container, const Operand& index, const Operand& value);
@@ -484,14 +500,18 @@ class Lowerer {
   Register entry_now_ = kNoRegister;  // The entry's value, as the turn has set it.
   std::optional<VariableIndex> unused_dict_;
 
-  bool stop_reads_state_ = false;  // In a way that the program does not show.
-  bool drops_handlers_ = false;    // Of the job's exceptions, taking it that none is really raised.
-  bool lets_errors_out_ = false;   // Of a function, taking it that none of its callers catches.
+  bool hides_code_ = false;        // Some stop that may be reached is no exit.
+  bool exit_reads_state_ = false;  // In a way that the program does not show.
+  // What an exit may hand to the code after the loop: a generator or closure, and these registers.
+  bool exit_keeps_iterator_ = false;
+  std::vector<Register> kept_by_exits_;
+
+  bool drops_handlers_ = false;   // Of the job's exceptions, taking it that none is really raised.
+  bool lets_errors_out_ = false;  // Of a function, taking it that none of its callers catches.
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
   bool has_twin_methods_ = false;   // In a variable that has been described.
   bool stops_for_first_use_ = false;
-  bool stops_for_code_ = false;  // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.
   bool defaults_dropped_ = false;

@@ -35,9 +35,11 @@ enum class Form : uint8_t {
   kClosure,    // `node`, defined in `activation`, with `items` as the defaults of `names`.
   kGenerator,  // `activation`, not yet started.
   kStructTime,  // A time.struct_time, as the datetime items[0].
-  kError,       // An exception of class `object` that is never made. `activation` has its parts.
-  kChoice,      // The one of items[1...] whose place among those is the int items[0].
-  kBound,       // Function items[1], with items[0] as its first argument.
+  // An exception of class `object`, whose parts `activation` has. It is made, in `reg`, only if its
+  // handler `node` needs that.
+  kError,
+  kChoice,  // The one of items[1...] whose place among those is the int items[0].
+  kBound,   // Function items[1], with items[0] as its first argument.
 };
 
 struct Operand {
@@ -92,7 +94,6 @@ struct Arguments {
   std::vector<Operand> positional;
   std::vector<std::string> names;
   std::vector<Operand> values;  // Of `names`.
-  std::vector<size_t> starred;  // Those of `positional` that have yet to be spread.
 
   void prepend(Operand first) { positional.insert(positional.begin(), std::move(first)); }
 };
@@ -146,6 +147,10 @@ struct Activation {
   const Emitter* emitter = nullptr;
   uint32_t loop_depth = 0;
   bool consumed = false;
+
+  // For an exception's parts, while its constructors run: how many calls were being inlined when
+  // they began, and the emitter's choice_depth.
+  std::optional<std::pair<size_t, uint32_t>> making;
 };
 
 }  // namespace chunkwise

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "frontend/classes.h"
-#include "frontend/scoped.h"
+#include "frontend/lower/parts.h"
 #include "program/operations.h"
 
 namespace chunkwise {
@@ -97,27 +97,27 @@ std::map<const void*, size_t> harmless_paths(const LiveLoop& loop,
 // Reference counts answer exactly what an escape analysis could only estimate.
 bool has_other_holders(PyObject* root, Py_ssize_t holders,
                        const std::vector<const void*>& mutables) {
-  struct Search {
-    std::set<const void*> mutables;
-    bool shared_above = false;
-
-    int visit(PyObject* object, Py_ssize_t expected) {
-      const bool is_mutable = mutables.contains(object);
-      const bool wraps = PyTuple_Check(object) || PyDict_CheckExact(object) ||
-                         is_job_class(py::type::handle_of(object));
-      if (!is_mutable && !wraps) return 0;
-      const Scoped shared(shared_above, shared_above || Py_REFCNT(object) > expected);
-      if (is_mutable && shared_above) return 1;
-      // An enum's members refer to each other through their class, which is not followed.
-      const auto each = [](PyObject* inner, void* self) {
-        return static_cast<Search*>(self)->visit(inner, 1);
-      };
-      return PyObject_IS_GC(object) != 0 ? Py_TYPE(object)->tp_traverse(object, each, this) : 0;
-    }
-  };
   if (mutables.empty()) return false;
   if (mutables.size() == 1 && mutables.front() == root) return Py_REFCNT(root) > holders;
-  return Search{{mutables.begin(), mutables.end()}}.visit(root, holders) != 0;
+  const std::set<const void*> changeable(mutables.begin(), mutables.end());
+  std::set<PyObject*> seen;  // Of the shared ones. An enum's members refer to each other.
+  // Each with whether it, or one that holds it, is shared.
+  std::vector<std::pair<PyObject*, bool>> waiting = {{root, Py_REFCNT(root) > holders}};
+  while (!waiting.empty()) {
+    const auto [object, is_shared] = waiting.back();
+    waiting.pop_back();
+    const bool is_mutable = changeable.contains(object);
+    if (is_mutable && is_shared) return true;
+    const bool wraps = is_mutable || PyTuple_Check(object) || PyDict_CheckExact(object) ||
+                       is_job_class(py::type::handle_of(object));
+    if (!wraps || (is_shared && !seen.insert(object).second)) continue;
+    all_parts(object, [&](PyObject* part) {
+      if (PyObject_IS_GC(part) != 0 || changeable.contains(part))
+        waiting.emplace_back(part, is_shared || Py_REFCNT(part) > 1);
+      return true;
+    });
+  }
+  return false;
 }
 
 bool attribute_is_only_looked_at(const Program& program, const std::string& name) {

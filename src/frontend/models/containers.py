@@ -56,7 +56,9 @@ def is_enum_member_or_numpy_float(number: Any) -> bool:
 
 def checked_length(result: Any) -> Any:
     """What len() makes of the result of `__len__`."""
-    if not isinstance(result, int) or isinstance(result, bool) or not 0 <= result < 1 << 62:
+    if not isinstance(result, int) or isinstance(result, bool) or is_subclassed(result):
+        unfaithful()
+    if not 0 <= result < 1 << 62:
         unfaithful()
     return result
 

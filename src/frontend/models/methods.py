@@ -32,6 +32,16 @@ def require_scalar(value: Any) -> None:
             unfaithful()
 
 
+def require_plain_text(value: Any) -> None:
+    if type(value) is not str:
+        unfaithful()
+
+
+def require_room(length: int) -> None:
+    if length > 1 << 22:
+        unfaithful()
+
+
 def require_no_negative_zero(value: Any) -> None:
     if isinstance(value, float):
         if value == 0:
@@ -47,7 +57,7 @@ def combine_flags(flags: Any, give_up: Callable[[], None]) -> dict[int, Any]:
         __hash__ = int.__hash__
 
         def __eq__(self, other: Any) -> bool:
-            if not isinstance(other, int):
+            if type(other) is not int and type(other) is not Bits:
                 give_up()
             return int.__eq__(self, other)
 

@@ -17,6 +17,17 @@ py::object code_of(py::handle frame) {
       reinterpret_cast<PyObject*>(PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(frame.ptr()))));
 }
 
+// A definition's defaults, decorators and bases are evaluated in the scope around it.
+bool binds(const Node& statement, const std::string& local) {
+  if (!statement.scope) return count_bindings(statement, local) > 0;
+  bool found = bound_name(statement) == local;
+  walk(statement, [&](const Node& node) {
+    found |= node.is_name(local) && node.word("ctx") != "Load";
+    return node.role != "body" || node.parent != &statement;
+  });
+  return found;
+}
+
 }  // namespace
 
 KnownNames::KnownNames(py::handle frame, const Node& node, const JobSource& source)
@@ -86,8 +97,7 @@ bool KnownNames::keeps_its_value(const std::string& local) const {
   return !function_->scope->written_inside.contains(local) &&
          std::ranges::none_of(function_->list("body"), [&](const Node* statement) {
            has_come |= running_ != nullptr && running_->is_inside(*statement);
-           return has_come && (bound_name(*statement) == local ||
-                               (!statement->scope && count_bindings(*statement, local) > 0));
+           return has_come && binds(*statement, local);
          });
 }
 

@@ -191,18 +191,25 @@ bool makes_table(const Node& value) {
          value.kind == Syntax::kSet || value.kind == Syntax::kTuple;
 }
 
+bool is_standard(const std::string& name) {
+  return library_object("sys.stdlib_module_names").contains(name.substr(0, name.find('.')));
+}
+
 // Whether `use`, which gives `value`, leads through modules to a constant or to the library's code.
-// Pieces call only those of its functions that are pure, but for the ones that they model.
+// Pieces call only those of its functions that are pure, but for the ones that they model. A
+// package's may depend on its settings.
 bool is_fixed_in_library(const Node& use, const py::object& value, Names& extras) {
   static const Names impure = {"builtins.print", "builtins.setattr"};
   const std::optional<std::string> name = library_name(value);
   if (!PyModule_Check(value.ptr())) {
     return is_immutable(value, extras) || is_list_of_names(value) ||
-           (name && is_code(value) && !impure.contains(*name) && !name->starts_with("logging."));
+           (name && is_code(value) && is_standard(*name) && !impure.contains(*name) &&
+            !name->starts_with("logging."));
   }
+  if (!name) return false;
   const Node& user = *use.parent;
   const py::object part = py::getattr(value, user.word("attr").c_str(), py::handle());
-  return name && part && is_fixed_in_library(user, part, extras);
+  return part && is_fixed_in_library(user, part, extras);
 }
 
 // Whether it runs at most once in the life of the variable, whose `owner` is null if it is global.
