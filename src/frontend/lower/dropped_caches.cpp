@@ -100,6 +100,8 @@ bool is_table_of_job(PyObject* module, PyObject* /*name*/, PyObject* value) {
       !PyTuple_CheckExact(value)) {
     return false;
   }
+  // A job that takes the whole namespace is not split at all.
+  if (value == PyModule_GetDict(module)) return false;
   PyObject* const builtins = PyDict_GetItemString(PyModule_GetDict(module), "__builtins__");
   return builtins != nullptr && is_job_builtins(builtins) && !is_literal(value);
 }
