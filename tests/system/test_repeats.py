@@ -57,6 +57,43 @@ def test_a_retry_does_not_land_on_the_next_table_of_its_name(api, db, table):
     assert write(2, first) == write(2, first) > first and ids(anew) == [2]
 
 
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_a_batch_that_a_draft_took_is_not_made_again_once_it_is_published(api, db, is_dated):
+    name, draft = f"drafted_{is_dated:d}", 2133 + is_dated
+    made = api.post(f"/v1/tables?draft={draft}", {"name": name, "columns": COLUMNS, "key": ["id"]})
+    query = f"id={made['id']}&writer={NUMBER}"
+    query += f"&first_tried_after={db.status()['epoch']}" if is_dated else ""
+
+    def send_all():
+        return [
+            api.post(f"/v1/tables/{name}/{verb}?{query}&sequence={sequence}", [{"id": key}])
+            for sequence, (verb, key) in enumerate([("delete", 1), ("write", 2)], 1)
+        ]
+
+    first = send_all()
+    api.post(f"/v1/drafts/{draft}/publish")
+    published = db.table(name)
+    published.write([{"id": 1}])
+    published.delete([2])
+    assert send_all() == first and ids(published) == [1]
+
+
+def test_a_number_is_reused_in_a_table_that_was_a_draft_when_its_namesake_took_it(api, db):
+    wanted = {"name": "namesake", "columns": COLUMNS, "key": ["id"]}
+
+    def write(to, key):
+        query = f"id={to}&writer={NUMBER}&sequence=1&first_tried_after={db.status()['epoch']}"
+        api.post(f"/v1/tables/namesake/write?{query}", [{"id": key}])
+
+    drafted = api.post("/v1/tables?draft=2135", wanted)["id"]
+    api.post(f"/v1/tables/namesake/write?id={drafted}", [{"id": 1}])
+    write(api.post("/v1/tables", wanted)["id"], 2)
+    db.drop_table("namesake")
+    api.post("/v1/drafts/2135/publish")
+    write(drafted, 3)
+    assert ids(db.table("namesake")) == [1, 3]
+
+
 def test_a_load_s_number_is_for_one_user_and_table(api, db, table):
     first, second = table(COLUMNS, "id"), table(COLUMNS, "id")
     path, other = f"/v1/tables/{first.name}", writer_of(db, first)

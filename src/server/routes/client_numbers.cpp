@@ -28,7 +28,10 @@ std::optional<BatchId> clients_batch_id(const ApiCall& call) {
 std::optional<BatchId> id_if_reused(const ApiCall& call, BatchId id, const TableInfo& table,
                                     Epoch epoch) {
   const bool is_retry = call.text("id").empty() && id.first_tried_after.value_or(epoch) < epoch;
-  if (epoch >= table.created || is_retry) return std::nullopt;
+  // A draft has taken its batches before it counts as created.
+  const bool is_of_draft = table.first_write && table.first_write <= epoch &&
+                           id.first_tried_after.value_or(Epoch{}) < epoch;
+  if (epoch >= table.created || is_of_draft || is_retry) return std::nullopt;
   id.writer = {own_id(call, fmt::format("#{}", table.id.value), call.required_number("writer", 1))};
   return id;
 }
