@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 from ledgers import probe, transport_to
 from local_cluster import children, name_and_state, wait_until
+from test_http import Api
 
 import chunkwise
 from chunkwise.transport import Request
@@ -327,6 +328,20 @@ def test_the_escapes_of_json_count(cluster):
         assert min(in_a_burst(cluster, 8, "/v1/tables/t/get", {"key": [2]})) > 24 << 20
         with pytest.raises(chunkwise.LimitExceeded, match="node_memory_bytes is 512 MiB"):
             in_a_burst(cluster, 1, "/v1/tables/t/get", {"key": [16]})
+
+
+@pytest.mark.bursts
+@pytest.mark.parametrize(
+    "kind, text", [("str", "Dear sir,\n" * 800), ("bytes", b"x" * 8000)], ids=["str", "bytes"]
+)
+def test_a_text_that_records_share_counts_for_each_in_json(cluster, kind, text):
+    table = cluster.connect().create_table("t", {"id": "int", "note": kind}, "id")
+    table.load({"id": n, "note": text} for n in range(40_000))
+    with staying_within_budget(cluster):
+        assert max(in_a_burst(cluster, 4, "/v1/tables/t/scan", {"columns": ["note"]})) < 32 << 20
+    with contextlib.closing((api := Api(cluster)).connection):
+        rows = api.rows("/v1/tables/t", before=[5000])
+    assert [row["id"] for row in rows] == list(range(5000))
 
 
 @pytest.mark.bursts

@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kDefaultPageRecords = 65'536;
 // JSON repeats the columns' names in each record, and they can far outweigh the values.
 constexpr uint64_t kMostNameBytesInPage = 16 << 20;
+constexpr uint64_t kMostTextBytesInPage = 16 << 20;
 
 std::optional<Key> key_member(const ApiCall& call, const JsonObject& body, const Schema& schema,
                               const std::string& name) {
@@ -56,15 +57,60 @@ bool wants_packed(const ApiCall& call) {
   return call.request.header("accept") == kPackedType;
 }
 
-// What JSON adds to control characters, twice over, as a text is copied when it grows.
-uint64_t escape_bytes(const RecordBatch& records) {
-  constexpr uint64_t kBytesPerEscape = 10;
+// A page holds a text once, however many records share it, but JSON has it in each.
+struct JsonText {
+  uint64_t records = 0;  // The first so many, which reach `kMostTextBytesInPage`, or else all.
+  uint64_t bytes = 0;
   uint64_t escapes = 0;
+};
+
+// A bound that takes no pass over the records.
+uint64_t most_json_bytes(const RecordBatch& records) {
+  uint64_t text = 0;
   for (const ColumnData& column : records.columns) {
-    if (column.type != ColumnType::kStr) continue;
-    escapes += std::ranges::count_if(column.text, [](unsigned char c) { return c < ' '; });
+    text += column.text.size();
   }
-  return escapes * kBytesPerEscape;
+  return records.byte_size() + std::min(text * records.size, kMostTextBytesInPage);
+}
+
+JsonText measure_text(const Schema& schema, const RecordBatch& records) {
+  const ColumnBatch view = records.view(schema);
+  JsonText text;
+  for (; text.records < view.size && text.bytes < kMostTextBytesInPage; ++text.records) {
+    for (const ColumnData& column : records.columns) {
+      if (column.text.empty()) continue;
+      const Field field = view.columns[column.index].field(column.type, text.records);
+      const auto* value = std::get_if<std::string_view>(&field);
+      if (value == nullptr) continue;
+      text.bytes += value->size();
+      if (column.type != ColumnType::kStr) continue;
+      text.escapes += std::ranges::count_if(*value, [](unsigned char c) { return c < ' '; });
+    }
+  }
+  return text;
+}
+
+// For JSON it ends early if its text is long, and memory is reserved for writing that.
+Task<Page> read_for_response(const ApiCall& call, const ReadPoint& point, PageRequest request) {
+  // A string is copied when it grows.
+  constexpr uint64_t kBytesPerEscape = 10;
+  constexpr uint64_t kBytesPerRepeat = 3;
+  for (const uint64_t before = call.client.held(); true; call.client.hold(before)) {
+    const auto page = std::make_shared<Page>(co_await call.read_page(point, request));
+    if (wants_packed(call)) co_return std::move(*page);
+    const uint64_t size = page->records.byte_size();
+    const JsonText text = co_await call.compute(
+        most_json_bytes(page->records),
+        [page, schema = point.table.schema] { return measure_text(schema, page->records); });
+    if (text.records < page->records.size) {
+      request.max_records = text.records;  // Only a holder knows the key at which that ends.
+      continue;
+    }
+    const uint64_t more = kBytesPerEscape * text.escapes +
+                          kBytesPerRepeat * (text.bytes - std::min(text.bytes, size));
+    if (more > size) co_await call.reserve_response(call.client.held() + more);
+    co_return std::move(*page);
+  }
 }
 
 Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Page page) {
@@ -75,12 +121,8 @@ Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Pag
     resume = response.headers["chunkwise-resume"] = absl::WebSafeBase64Escape(page.resume->bytes);
     response.kept = call.context.store.snapshots().keep_for_next_page(point.snapshot);
   }
-  const size_t size = page.records.byte_size();
+  const size_t size = packed ? page.records.byte_size() : most_json_bytes(page.records);
   const auto records = std::make_shared<const RecordBatch>(std::move(page.records));
-  if (!packed) {
-    const uint64_t escapes = co_await call.compute(size, [=] { return escape_bytes(*records); });
-    if (escapes > size) co_await call.reserve_response(call.client.held() + escapes);
-  }
   response.long_body = co_await call.compute(
       size,
       [packed, resume, records, schema = point.table.schema, snapshot = point.snapshot.epoch] {
@@ -115,8 +157,8 @@ Task<HttpResponse> get(ApiCall& call) {
                 point.table.name, to_text(to_json(schema)["key"]), values);
   }
   const Key key = *key_member(call, body, schema, "key");
-  Page page = co_await call.read_page(
-      point, {KeySet(KeyInterval{key, key.successor()}), schema.all_columns(), 1});
+  Page page = co_await read_for_response(
+      call, point, {KeySet(KeyInterval{key, key.successor()}), schema.all_columns(), 1});
   co_return co_await respond_with(call, point, {std::move(page.records)});
 }
 
@@ -150,7 +192,8 @@ Task<HttpResponse> scan(ApiCall& call) {
     const uint64_t most = kMostNameBytesInPage / name_bytes(schema, request.columns);
     request.max_records = std::min(request.max_records, most);
   }
-  co_return co_await respond_with(call, point, co_await call.read_page(point, std::move(request)));
+  co_return co_await respond_with(call, point,
+                                  co_await read_for_response(call, point, std::move(request)));
 }
 
 }  // namespace chunkwise::routes
