@@ -566,6 +566,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-917: Each sweep by short slices fetched every window again](hang-917-each-sweep-by-slices-fetched-all-again.md)
 - [hang-918: Searches in a second table of thousands of records take a pass each](hang-918-searches-in-a-second-table-take-a-pass-each.md)
 - [hang-1201: A job got no page files if a sample of its memory picked the driver](hang-1201-a-sample-chose-who-got-page-files.md)
+- hole-2125: [A page of JSON passed the node's memory](hole-2125-a-json-page-passed-the-nodes-memory.md)
 
 ## A message named the wrong cause
 
@@ -681,6 +682,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [hang-475: A restart in a shuffle ended a job with "two rows have the same key"](hang-475-rows-that-were-forwarded-twice.md)
 - [loss-1928: The advised retry of a load took what was left of its source](loss-1928-a-retry-loaded-what-was-left.md)
+- loss-2133: [A late copy of a first load was applied again](loss-2133-a-late-copy-of-a-first-load-was-applied.md)
 
 ## A copy was counted that was not there
 
