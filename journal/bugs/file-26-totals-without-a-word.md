@@ -40,9 +40,7 @@ Another independent tester (a model) found three more.
 
 In a short trial on random plain files, the same 19 were refused before and after. A file with gaps and at most 10,000 rows is now read to its end a second time. A rollup that is both rounded and sorted may still load.
 
-## What is left is a limit
+## What is left
 
-A total that nothing marks is byte for byte a record, and to stop there would refuse ordinary files. Release 0.5 listed this as a bug. An independent reviewer (a model) judged it a limit, and we agree: the table has every row of the file,
-with its values as written, and a job over it gets the answer that CPython gets over the file. Nothing is dropped, changed or guessed. [The manual](../../docs/guide/loading.md#totals) lists such rows.
-
-The six expected failures became `test_a_total_that_nothing_marks_is_loaded_as_it_is_written`, which checks just that, and that `--totals` leaves each out by its line.
+Release 0.6 called the rest a limit, as the table has every row of the file, and made the six expected failures into a test of the wrong load. But a sum over such a table is doubled in silence, and an exact sum is evidence whatever its word.
+[wrong-1945](wrong-1945-totals-under-any-word.md) mends three of them. The others, and a remark that nothing sets apart, are expected failures again, in `test_a_total_stops_the_load_whatever_its_word`.

@@ -111,7 +111,8 @@ def with_index(table: Any, metadata: Mapping[str, Any] | None = None) -> Any:
     for index in metadata.get("index_columns", ()):
         if isinstance(index, str):
             if index.startswith("__index_level_") and index in table.schema.names:
-                _check_needless(index, labels.get(index), dict(columns))
+                is_outer = index != metadata["index_columns"][-1]
+                _check_needless(index, labels.get(index), dict(columns), is_outer)
                 columns = [(name, column) for name, column in columns if name != index]
         elif index["name"] is not None and index["name"] not in table.schema.names:
             # The bounds stay as they are when a table is sorted, and nothing shows that it was.
@@ -124,10 +125,12 @@ def with_index(table: Any, metadata: Mapping[str, Any] | None = None) -> Any:
     return pyarrow.table([column for _, column in columns], [name for name, _ in columns])
 
 
-def _check_needless(field: str, label: str | None, columns: Mapping[str, Any]) -> None:
+def _check_needless(
+    field: str, label: str | None, columns: Mapping[str, Any], is_outer: bool
+) -> None:
     """pandas makes up a field's name for an index that has none, or that has a column's."""
     if label is None or label == field:
-        if not str(columns[field].type).startswith(("int", "uint")):
+        if is_outer or not str(columns[field].type).startswith(("int", "uint")):
             raise InvalidInput(
                 f"column '{field}' is a frame's index without a name; name it, or drop it with "
                 "reset_index(drop=True)"

@@ -52,7 +52,8 @@ def with_frame_index(frame: Any) -> Any:
     named = []
     for level, name in enumerate(frame.index.names):
         values = frame.index.get_level_values(level)
-        if name is None and len(frame) and values.dtype.kind not in "iu":
+        is_outer = level < frame.index.nlevels - 1  # As `concat` of a dict gives its keys.
+        if name is None and len(frame) and (is_outer or values.dtype.kind not in "iu"):
             raise InvalidInput(
                 "the frame's index holds values but has no name; name it with rename_axis(), "
                 "or drop it with reset_index(drop=True)"

@@ -75,9 +75,11 @@ def check_types(columns: Mapping[str, str], chosen: Mapping[str, str]) -> None:
 def _of_parquet(files: ParquetFiles, chosen: Mapping[str, str]) -> dict[str, Guess]:
     schemas, with_nulls = files.schemas(), files.columns_with_nulls()
     guesses: dict[str, Guess] = {}
-    for name in dict.fromkeys(name for schema in schemas for name in schema.names):
-        types = [field.type for schema in schemas for field in schema if field.name == name]
-        kinds = {_of_arrow(kind) for kind in types if str(kind) != "null"}
+    by_name: dict[str, list[Any]] = {}
+    for field in itertools.chain(*schemas):
+        by_name.setdefault(field.name, []).append(field.type)
+    for name, types in by_name.items():
+        kinds = {_of_arrow(kind) for kind in set(types) if str(kind) != "null"}
         missing = name in with_nulls or len(types) < len(schemas)
         guesses[name] = _one_kind(kinds), missing
     for one, other in itertools.combinations(guesses, 2):

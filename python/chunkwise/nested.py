@@ -22,16 +22,21 @@ def _plain(value: Any) -> str:
     raise TypeError(f"JSON has no form for a {type(value).__name__}")
 
 
+def leaves_of(array: Any) -> list[Any]:
+    """The arrays of plain values that it holds, or else itself."""
+    pyarrow = sys.modules["pyarrow"]
+    if pyarrow.types.is_struct(array.type):
+        return [leaf for part in array.flatten() for leaf in leaves_of(part)]
+    if pyarrow.types.is_map(array.type):
+        return leaves_of(array.cast(pyarrow.list_(array.type.field(0))))
+    return leaves_of(array.flatten()) if hasattr(array, "flatten") else [array]
+
+
 def _has_cut_times(array: Any) -> bool:
     """Arrow gives a time of day to Python without its nanoseconds, and 24:00 as 00:00."""
     pyarrow = sys.modules["pyarrow"]
-    if pyarrow.types.is_time(array.type):
-        return not pyarrow.array(array.to_pylist(), array.type).equals(array)
-    if pyarrow.types.is_struct(array.type):
-        return any(map(_has_cut_times, array.flatten()))
-    if pyarrow.types.is_map(array.type):
-        return _has_cut_times(array.cast(pyarrow.list_(array.type.field(0))))
-    return hasattr(array, "flatten") and _has_cut_times(array.flatten())
+    times = (leaf for leaf in leaves_of(array) if pyarrow.types.is_time(leaf.type))
+    return not all(pyarrow.array(leaf.to_pylist(), leaf.type).equals(leaf) for leaf in times)
 
 
 def as_json_text(name: str, column: Any) -> Any:

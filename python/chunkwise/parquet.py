@@ -18,6 +18,7 @@ from .calendars import in_todays_calendar
 from .cores import usable_cores
 from .errors import InvalidInput
 from .file_list import Listed
+from .nested import leaves_of
 from .partitions import Partition, partitions_of, repeated
 
 BATCH_RECORDS = 250_000
@@ -378,15 +379,17 @@ def _read_file(file: str, run: Run, names: list[str], ignored: Collection[str]) 
     ]
     marks, writer = opened.metadata.metadata or {}, opened.metadata.created_by or ""
     # Spark's old timestamps wrap around if read in nanoseconds, and are cut short if not.
-    leaves = filter(_is_column, opened.schema)
-    old = [c.path for c in leaves if c.physical_type == "INT96" and c.path in names]
+    leaves = [leaf for leaf in opened.schema if leaf.physical_type == "INT96"]
+    old = [leaf.path for leaf in filter(_is_column, leaves) if leaf.path in names]
+    inner = [leaf.path for leaf in itertools.filterfalse(_is_column, leaves)]
+    checked = old + [name for name in names if any(path.startswith(f"{name}.") for path in inner)]
     # Each thread holds a batch. A dictionary's codes take far less room than their values will.
     first: Any = next(opened.iter_batches(_PROBED_RECORDS, groups, names), ()) if groups else ()
     room = max(run.size, first.nbytes * run.records // len(first)) if len(first) else 0
     size = run.records // max(run.records // BATCH_RECORDS, room // BATCH_BYTES, 1) + 1
-    fine = _batches(_open(file, "ns"), size, groups, old) if old else iter(())
+    fine = _batches(_open(file, "ns"), size, groups, checked) if checked else iter(())
     for batch in _batches(opened, size, groups, names) if groups else ():
-        if old:
+        if checked:
             _check_microseconds(batch, next(fine))
         part = sys.modules["pyarrow"].Table.from_batches([batch])
         if names:
@@ -407,6 +410,8 @@ def _check_microseconds(coarse: Any, fine: Any) -> None:
     import pyarrow.compute
 
     for name in fine.schema.names:
-        wrapped = pyarrow.compute.multiply(coarse[name].cast("int64"), 1000)
-        if not wrapped.equals(fine[name].cast("int64")):
-            raise InvalidInput(f"column '{name}' has a time that is finer than a microsecond")
+        for rough, exact in zip(leaves_of(coarse[name]), leaves_of(fine[name])):
+            if rough.type == exact.type:
+                continue
+            if not pyarrow.compute.multiply(rough.cast("int64"), 1000).equals(exact.cast("int64")):
+                raise InvalidInput(f"column '{name}' has a time that is finer than a microsecond")

@@ -64,6 +64,7 @@ class Table(Readable):
 
     def _update(self, rows: Any, timeout: float, reading: dict[str, Any]) -> Ack:
         if isinstance(rows, TextFiles):
+            self._current_id(timeout)
             return loading.load_text_files(
                 self._transport, self.name, rows.paths, reading, "update"
             )
@@ -140,6 +141,7 @@ class Table(Readable):
 
     def _load(self, source: Any, timeout: float, reading: dict[str, Any]) -> Ack:
         if isinstance(source, TextFiles):
+            self._current_id(timeout)  # The program would take any table of this name.
             return loading.load_text_files(self._transport, self.name, source.paths, reading)
         keys = RepeatCheck(self.key, reading.pop("repeats", None))
         loading.refuse_text_options(reading)

@@ -28,7 +28,7 @@ def plant(*entries):
         if target:
             Path(path).symlink_to(target)
         else:
-            Path(path).write_text(json.dumps({"path": path}))
+            Path(path).write_text(json.dumps({"path": path, "y": 0}))
 
 
 @pytest.fixture

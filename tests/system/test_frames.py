@@ -267,3 +267,23 @@ def test_a_folder_further_up_gives_a_column_that_the_table_has(table, tmp_path):
     parquet.write_table(pyarrow.table({"id": [1]}), folder / "0.parquet")
     made.load(folder / "0.parquet")
     assert list(made.scan()) == [{"id": 1, "year": 2026, "at": NOON}]
+
+
+def test_the_keys_of_a_concat_are_not_dropped(db):
+    frame = pandas.concat(
+        {2025: pandas.DataFrame({"id": [1]}), 2026: pandas.DataFrame({"id": [2]})}
+    )
+    for source in frame, pyarrow.Table.from_pandas(frame):
+        with pytest.raises(chunkwise.InvalidInput, match="reset_index"):
+            db.load(next(_names), source, "id")
+
+
+def test_nested_old_timestamps_are_not_cut(db, tmp_path):
+    def load(nanoseconds):
+        times = column([[nanoseconds]], pyarrow.list_(pyarrow.timestamp("ns")))
+        parquet.write_table(times, tmp_path / "a.parquet", use_deprecated_int96_timestamps=True)
+        return db.load(next(_names), tmp_path / "a.parquet", "id", types={"v": "str"})
+
+    assert load(2000).get(0).v == '["1970-01-01T00:00:00.000002"]'
+    with pytest.raises(chunkwise.InvalidInput, match="'v' has a time that is finer"):
+        load(2001)

@@ -413,3 +413,39 @@ def test_names_whose_digits_are_parted_otherwise_are_two_columns(load, table):
     answers = table({"id": "int", "Q1_11": "int?"}, "id")
     assert "no column 'q11_1'" in load("id,Q11.1\n1,5\n", table=answers)
     assert load("id,q1.11\n1,5\n", table=answers) == [(1, 5)]
+
+
+@pytest.mark.parametrize("values", ["1.085 12.500 950 2.000", "1.085 95 3.412", "2.500 3"])
+def test_points_beside_counts_below_a_thousand_are_asked_about(load, values):
+    text = "id,units\n" + "".join(f"{n},{value}\n" for n, value in enumerate(values.split()))
+    assert "--decimal comma" in load(text, "--key id")
+    counts = [int(value.replace(".", "")) for value in values.split()]
+    assert [units for _, units in load(text, "--key id --decimal comma")] == counts
+
+
+@pytest.mark.parametrize("values", ["1.085 1.090 1", "1.085 12.500", "1.085 2", "1.085 0.950 20"])
+def test_rates_load_as_fractions(load, values):
+    text = "id,rate\n" + "".join(f"{n},{value}\n" for n, value in enumerate(values.split()))
+    assert [rate for _, rate in load(text, "--key id")] == list(map(float, values.split()))
+
+
+@pytest.mark.parametrize("slot", ["9:00-11", "10:00-1200"])
+def test_a_slot_of_time_is_not_taken_for_an_offset(load, slot):
+    assert "may be a span of time" in load(f"id,slot\n1,2026-01-31 {slot}\n", "--key id")
+
+
+def test_an_ignore_that_matches_nothing_stops_the_load(load, table):
+    text, made = "id,card_number\n1,x\n", table({"id": "int", "card_number": "str?"}, "id")
+    for options, into in ("--key id", None), ("", made):
+        assert '--ignore names "card_no"' in load(text, f"{options} --ignore card_no", into)
+    assert load('{"id": 1}', "--ignore debug", made, ".jsonl") == [(1, None)]
+
+
+def test_an_old_table_takes_no_file_under_another_key(db, table, tmp_path):
+    old = table({"id": "int", "account": "int"}, "id")
+    db.drop_table(old.name)
+    db.create_table(old.name, old.columns, "account")
+    (file := tmp_path / "a.csv").write_text("id,account\n1,7\n")
+    for send in old.load, old.update:
+        with pytest.raises(chunkwise.InvalidInput):
+            send(file)

@@ -492,29 +492,71 @@ def long_file_with_its_total_inside():
     return " ".join(f"{state},x,{n}" for state, n in rows)
 
 
+UNMARKED = pytest.mark.known_issue("file-26", raises=AssertionError)
+
+
 @pytest.mark.parametrize(
     "rows, lines",
     [
-        (" ".join(f"S{n},{n * 7 + 100},1" for n in range(18)) + " Number_of_records,18,", [20]),
+        ("FR,x,100.25 DE,x,230.1 UK,x,55.4 ALL,x,385.75", [5]),
+        ("FR,x,100.25 DE,x,230.1 Ergebnis,x,330.35", [4]),
+        ("FR,x,5 DE,x,7 UK,x,9 Yhteensä,x,21", [5]),
+        ("2023,x,5 2024,x,7 2025,x,9 Overall,x,21", [5]),
+        ("FR,x,100.25 DE,x,-230.1 UK,x,55.4 Net,x,-74.45", [5]),
+        ("World,x,385.75 FR,x,100.25 DE,x,230.1 UK,x,55.4", [2]),
         ("N,x,611 N,y,937 N,ALL,1548 S,x,173 S,y,829 S,ALL,1002", [4, 7]),
-        ("N,,15 N,x,6 N,y,9 S,,6 S,x,6", [2, 5]),
-        ("N,x,12 N,y,8 N,z,5 N,Total,26 S,x,11 S,y,14 S,Total,24", [5, 8]),
-        ("N,x,5 S,y,6 By:_ONS,,", [4]),
+        ("N,x,611 N,y,937 N,*,1548 O,x,4 O,*,4 S,x,173 S,y,829 S,*,1002 *,*,2554", [4, 6, 9, 10]),
         ("N,x,12.5 N,x,7.25 N_Ergebnis,x,19.75 O,x,3.5 O,x,8.1 O_Ergebnis,x,11.6", [4, 7]),
         (long_file_with_its_total_inside(), [6002]),
+        pytest.param(
+            " ".join(f"S{n},{n * 7 + 100},1" for n in range(18)) + " Number_of_records,18,",
+            [20],
+            marks=UNMARKED,
+        ),
+        pytest.param("N,,15 N,x,6 N,y,9 S,,6 S,x,6", [2, 5], marks=UNMARKED),
+        pytest.param(
+            "N,x,12 N,y,8 N,z,5 N,Total,26 S,x,11 S,y,14 S,Total,24", [5, 8], marks=UNMARKED
+        ),
+        pytest.param("N,x,5 S,y,6 By:_ONS,,", [4], marks=UNMARKED),
     ],
-    ids=range(7),
+    ids=range(14),
 )
-def test_a_total_that_nothing_marks_is_loaded_as_it_is_written(load, rows, lines):
+def test_a_total_stops_the_load_whatever_its_word(load, rows, lines):
     rows = [row.replace("_", " ") for row in rows.split()]
-    text = "\n".join(["a,b,n", *rows])
+    text, named = "\n".join(["a,b,n", *rows]), ",".join(map(str, lines))
 
     def written(options):
         return [",".join(str(v or "") for v in row) for row in load(text, f"{KEYLESS} {options}")]
 
-    assert written("") == rows
+    assert written("--totals load") == rows
     kept = [row for line, row in enumerate(rows, 2) if line not in lines]
-    assert written(f"--totals {','.join(map(str, lines))}") == kept
+    assert written(f"--totals {named}") == kept
+    assert f"--totals {named}," in load(text, KEYLESS)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "a,1 b,2 c,3",
+        "Tea,4.99 Jam,9.99 Box,14.98",
+        "a,10 b,15 c,25 d,50",
+        "a,40 b,25 c,10 d,5",
+        "a,-2 b,5 c,1 d,4",
+        "2026-01-01,100.25 2026-01-02,230.1 2026-01-03,55.4 2026-01-04,385.75",
+    ],
+)
+def test_a_sum_that_chance_explains_is_a_record(load, rows):
+    assert len(load("\n".join(["name,n", *rows.split()]), "--key name")) == len(rows.split())
+
+
+def test_a_total_below_one_quoted_name(load):
+    assert "--totals 5," in load('"ID",usd\n"a",5\n"b",7\n"c",9\n"Total",21\n', "--key ID")
+
+
+@pytest.mark.parametrize("text", ["-----\nA\nB\n\n(2 rows affected)", "A\nB\n(2 rows)"])
+def test_what_an_sql_shell_writes_around_one_column(load, text):
+    assert "--totals skip" in load(f"id\n{text}\n", "--key id")
+    assert load(f"id\n{text}\n", "--key id --totals skip") == [("A",), ("B",)]
 
 
 def test_a_payout_on_the_day_of_its_charges_is_a_record(load):

@@ -15,7 +15,6 @@ namespace {
 
 constexpr size_t kMostPlaces = 8;
 constexpr uint64_t kRowsSeen = 10'000;
-constexpr double kFloatShare = 1e-11;
 constexpr double kRoundingShare = 1e-3;   // A report rounds each row, and its total apart.
 constexpr double kShareWithAWord = 1e-4;  // Likewise, for all totals together.
 constexpr int kMostLevels = 4;
@@ -30,19 +29,6 @@ constexpr double kForAnotherTerm = 1.5;
 constexpr double kAgainstAMiss = 4;
 constexpr double kMostForTwoTerms = 6;   // One price on a list may be the sum of two others.
 constexpr double kMostBesideOthers = 4;  // Those may be averages, or a record's own numbers.
-
-// 300 is hit as easily as 3, and 12.50 as 125.
-double bits_in(std::string_view field) {
-  double units = 0;
-  for (const char c : field.substr(0, field.find_last_of("123456789") + 1)) {
-    if (is_digit(c)) units = 10 * units + (c - '0');
-  }
-  return std::log2(std::max(units, 1.0));
-}
-
-bool is_near(double one, double other, double share = kFloatShare) {
-  return std::abs(one - other) <= std::abs(one) * share;
-}
 
 bool is_word_or_date(std::string_view field) {
   return !is_absent(field) &&

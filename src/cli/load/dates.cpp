@@ -149,7 +149,7 @@ class MomentReader {
     const bool is_like_a_time = sign < 0 && !is_for_programs_ && text_.starts_with(':');
     if ((take(':') || !text_.empty()) && take_number(minutes, 2) != 2) return false;
     if (is_like_a_time && hours * 60 + minutes > kWesternmostMinutes) return false;
-    moment_.may_be_span = is_like_a_time;
+    moment_.may_be_span = sign < 0 && !is_for_programs_;
     moment_.offset_minutes = sign * (hours * 60 + minutes);
     moment_.microseconds -= kMicrosecondsPerSecond * *moment_.offset_minutes * 60;
     return hours < 24 && minutes < 60;

@@ -19,6 +19,15 @@ Column chosen_column(const std::string& name, const std::string& type) {
 
 }  // namespace
 
+const Inference::Across& Inference::across(const std::string& name) const {
+  const auto [place, is_new] = across_.try_emplace(name);
+  if (is_new) {
+    place->second.parts = parts_of(files_, name);
+    place->second.all = merged(place->second.parts);
+  }
+  return place->second;
+}
+
 std::vector<Column> Inference::columns() {
   std::vector<Column> columns;
   for (const SurveyedFile& file : files_) {
@@ -68,7 +77,7 @@ Column Inference::infer_column(const std::string& name) {
     if (column->values > 0 && chosen == chosen_.end()) types.insert(infer_type(file, *column));
   }
   if (types.contains(ColumnType::kTimestamp) &&
-      std::ranges::all_of(parts_of(files_, name),
+      std::ranges::all_of(across(name).parts,
                           [&](auto part) { return holds_dates(*part.second); })) {
     types = {ColumnType::kTimestamp};
   }
@@ -77,7 +86,7 @@ Column Inference::infer_column(const std::string& name) {
     types.erase(ColumnType::kInt);
     types.erase(ColumnType::kFloat);
   }
-  if (types == std::set{ColumnType::kFloat} && may_hold_versions(parts_of(files_, name))) {
+  if (types == std::set{ColumnType::kFloat} && may_hold_versions(across(name).parts)) {
     notes_.push_back(fmt::format("column '{}' may hold versions, so it stays text", name));
     types = {ColumnType::kStr};
   }
@@ -162,7 +171,7 @@ std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
   }
   if (!column.has_odd_groups.at(index) || options_.decimal_mark == "comma") return ColumnType::kInt;
   if (is_grouped_code(file, column)) return std::nullopt;
-  const bool has_commas = std::ranges::any_of(parts_of(files_, column.name), [](auto part) {
+  const bool has_commas = std::ranges::any_of(across(column.name).parts, [](auto part) {
     return shows_mark(*part.first, kComma) && !shows_mark(*part.first, kPoint);
   });
   if (!has_commas) return std::nullopt;

@@ -47,6 +47,13 @@ class Inference {
   const std::vector<std::string>& notes() const { return notes_; }
 
  private:
+  // One column in all the files.
+  struct Across {
+    Parts parts;
+    ColumnSurvey all;
+  };
+  const Across& across(const std::string& name) const;
+
   // inference.cpp: the types of a new table.
   Column infer_column(const std::string& name);
   ColumnType infer_type(const SurveyedFile& file, const ColumnSurvey& column);
@@ -80,6 +87,8 @@ class Inference {
   StoredText stored_;
   std::map<std::string, bool> rewrites_dates_;  // By column.
   std::map<std::string, Fractions> fractions_;  // By column, of the files so far.
+  mutable std::map<std::string, Across> across_;
+  std::set<std::string> folders_of_all_;  // Such as year=2026, if every file is below it.
   std::vector<std::string> notes_;
 };
 

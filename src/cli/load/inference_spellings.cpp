@@ -30,6 +30,7 @@ template <class Proves>
 Proof proof_for(const SurveyedFile& file, const Parts& parts, const Proves& proves) {
   Proof proof;
   for (const auto& [other, column] : parts) {
+    if (!proves(*column, 0) && !proves(*column, 1)) continue;
     const Header& header = other->rows.header();
     const bool is_twin = header.line != 0 && header.fields == file.rows.header().fields &&
                          header.dialect.delimiter == file.rows.header().dialect.delimiter;
@@ -59,10 +60,17 @@ bool may_group_by_dots(const SurveyedFile& file) {
   });
 }
 
+// As 950 beside 1.085 and 12.500. A rate of 1 beside 1.085 is no sign.
+bool has_counts_below_a_thousand(const ColumnSurvey& column) {
+  return column.largest_unmarked < 1000 &&
+         column.largest_unmarked >= (column.has_padded_fraction ? 2 : 10);
+}
+
 // Whether 1.085 is just that, as programs write it. Any doubt goes to the user.
 bool is_plain_fraction(const SurveyedFile& file, const ColumnSurvey& column) {
   if (column.has_comma || !column.currencies.empty() || may_group_by_dots(file)) return false;
   const Header& header = file.rows.header();
+  if (header.dialect.exported.empty() && has_counts_below_a_thousand(column)) return false;
   return header.dialect.delimiter == ',' && header.fields.size() > 1;
 }
 
@@ -116,7 +124,7 @@ char Inference::decimal_mark(const SurveyedFile& file, const ColumnSurvey& colum
   if (!options_.decimal_mark.empty()) return options_.decimal_mark == "comma" ? ',' : '.';
   if (!is_either_number(column)) return likelier(column, kPoint, kComma) == kPoint ? '.' : ',';
   const Proof proof =
-      proof_for(file, parts_of(files_, column.name), [](const ColumnSurvey& part, size_t mark) {
+      proof_for(file, across(column.name).parts, [](const ColumnSurvey& part, size_t mark) {
         return part.fits(kText) && part.fits(mark == 0 ? kPoint : kComma) &&
                !part.fits(mark == 0 ? kComma : kPoint);
       });
@@ -143,7 +151,7 @@ DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& co
       return column.month_first.count > column.day_first.count ? kByMonth : kByDay;
     }
     const Proof proof =
-        proof_for(file, parts_of(files_, column.name), [](const ColumnSurvey& part, size_t order) {
+        proof_for(file, across(column.name).parts, [](const ColumnSurvey& part, size_t order) {
           return !part.short_year && (order == 0 ? part.day_first : part.month_first);
         });
     if (const auto order = proof.settled()) return order == 0 ? kByDay : kByMonth;
@@ -178,8 +186,9 @@ void Inference::check_folders(const SurveyedFile& file, const Schema& schema) {
       continue;
     }
     if (std::ranges::none_of(schema.columns, is_it, &Column::name) &&
-        std::ranges::none_of(files_, is_elsewhere)) {
-      if (&file == &files_.front()) {
+        (&file != &files_.front() ? folders_of_all_.contains(part)
+                                  : std::ranges::none_of(files_, is_elsewhere))) {
+      if (folders_of_all_.insert(part).second) {
         notes_.push_back(fmt::format("the folder's name {} gives no column", part));
       }
       continue;
@@ -233,10 +242,8 @@ void Inference::ask_for_type(const SurveyedFile& file, const ColumnSurvey& colum
 
 void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& column,
                               ColumnType type) {
-  std::set<std::string_view> currencies;
-  for (const auto& [each, part] : parts_of(files_, column.name)) {
-    currencies.insert(part->currencies.begin(), part->currencies.end());
-  }
+  const ColumnSurvey& all = across(column.name).all;
+  const std::set<std::string_view>& currencies = all.currencies;
   if (currencies.size() > 1) {
     throw Error(ErrorCode::kInvalidInput,
                 "{}: column '{}' has amounts in several currencies ({}), which no column of "
@@ -246,14 +253,14 @@ void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& colu
   if (type == ColumnType::kFloat) {
     ask_for_type(file, column, column.long_number, type, "whose digits a float would not keep",
                  "round it");
-    if (column.tenth_version && (may_hold_versions({{&file, &column}}) ||
-                                 may_hold_versions(parts_of(files_, column.name)))) {
+    if (column.tenth_version &&
+        (may_hold_versions({{&file, &column}}) || may_hold_versions(across(column.name).parts))) {
       ask_for_type(file, column, column.tenth_version, type,
                    "which may be a version that a float would not keep as written",
                    "take it for a number");
     }
   }
-  if (const ColumnSurvey all = merged(parts_of(files_, column.name)); column.fits(kText)) {
+  if (column.fits(kText)) {
     if (!all.has_accounts()) {
       ask_for_type(file, column, column.late_minus, type, "which may be a footnote or a grade",
                    "take it for a negative number");
@@ -295,7 +302,7 @@ void Inference::check_twins(const SurveyedFile& file, const ColumnSurvey& column
   all.merge(column.fractions);
   if (ask(file, all) || chosen_.contains(column.name)) return;
   if (!all.may_hide_twins() || !may_be_label()) return;
-  Parts parts = parts_of(files_, column.name);
+  Parts parts = across(column.name).parts;
   std::erase_if(parts, [](auto part) { return !is_as_typed(*part.first, *part.second); });
   if (parts.back().first == &file) compare_all_fractions(parts, is_label, ask);
 }
@@ -303,7 +310,7 @@ void Inference::check_twins(const SurveyedFile& file, const ColumnSurvey& column
 // "1,3" and "101,102,103" are lists as well as numbers, unless the column has one such as "2,05".
 void Inference::check_lists(const SurveyedFile& file, const ColumnSurvey& column,
                             const Spelling& spelling) {
-  const ColumnSurvey all = merged(parts_of(files_, column.name));
+  const ColumnSurvey& all = across(column.name).all;
   if (all.has_no_list || !options_.decimal_mark.empty()) return;
   if (spelling.decimal_mark == '.') {
     if (stored_) return;
@@ -341,7 +348,7 @@ void Inference::check_escapes(const SurveyedFile& file, const ColumnSurvey& colu
 void Inference::check_json_text(const SurveyedFile& file, const ColumnSurvey& column) const {
   const bool is_inferred = !stored_ && !chosen_.contains(column.name);
   if (is_inferred || is_chosen_as_text(column.name)) return;
-  if (!chosen_.contains(column.name) && has_long_ids(merged(parts_of(files_, column.name)))) return;
+  if (!chosen_.contains(column.name) && has_long_ids(across(column.name).all)) return;
   throw fault(file, column, column.misfits(kText),
               fmt::format(", which is no JSON string, and the column takes values of type str; say "
                           "--type {}=str to keep it as text",
@@ -355,11 +362,10 @@ void Inference::check_times(const SurveyedFile& file, const ColumnSurvey& column
     ask_for_type(file, column, column.span, ColumnType::kTimestamp, "which may be a span of time",
                  "take its end for an offset from UTC");
   }
-  for (const auto& [each, part] : parts_of(files_, column.name)) {
-    if (!part->off_utc) continue;
-    return ask_for_type(file, column, column.without_zone, ColumnType::kTimestamp,
-                        fmt::format("which has no offset, unlike \"{}\"", part->off_utc.text),
-                        "take it for UTC");
+  if (const Example& off_utc = across(column.name).all.off_utc) {
+    ask_for_type(file, column, column.without_zone, ColumnType::kTimestamp,
+                 fmt::format("which has no offset, unlike \"{}\"", off_utc.text),
+                 "take it for UTC");
   }
 }
 
@@ -385,7 +391,7 @@ bool Inference::rewrites_dates(const std::string& name) {
   if (const auto chosen = chosen_.find(name); chosen != chosen_.end()) {
     return chosen->second.starts_with("date");
   }
-  Parts parts = parts_of(files_, name);
+  Parts parts = across(name).parts;
   std::erase_if(parts, [](auto part) { return part.second->strings == part.second->values; });
   const auto spelled =
       std::ranges::find_if(parts, [](auto part) { return bool(part.second->spelled_date); });

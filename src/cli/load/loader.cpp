@@ -165,6 +165,7 @@ class Loader {
           rows_ += survey.rows;
           bytes_ += survey.bytes;
           file.survey.merge(std::move(survey));
+          if (file.survey.is_last) file.survey.thin_sample(files_.size());
           bar_.show(fmt::format("checking: {} records", rows_), std::nullopt);
         });
     rows_ = 0;
@@ -174,7 +175,28 @@ class Loader {
       rows_ += file.survey.rows;
     }
     names_.require_all_renamed();
+    check_ignored();
     bar_.clear();
+  }
+
+  // A mistyped word would let in the very column that was to stay out.
+  void check_ignored() const {
+    for (const std::string& word : options_.ignored) {
+      const auto is_below_it = [&](const std::filesystem::path& file) {
+        return std::ranges::any_of(absolute(file), [&](const std::string& part) {
+          return part.find('=') != part.npos &&
+                 fold_name(part.substr(0, part.find('='))) == fold_name(word);
+        });
+      };
+      if (names_.has_ignored(word) || std::ranges::any_of(options_.files, is_below_it)) continue;
+      const std::string unmet = fmt::format("--ignore names \"{}\", which the files lack", word);
+      // Records of JSON may leave out a member, and the table takes none that it does not have.
+      const auto is_json = [](const SurveyedFile& file) { return file.survey.is_json; };
+      if (rows_ > 0 && !(exists_ && std::ranges::all_of(files_, is_json))) {
+        throw Error(ErrorCode::kInvalidInput, "{}; spell it as they do", unmet);
+      }
+      note(unmet);
+    }
   }
 
   // Otherwise what is sent may be parts of two files, or values that the survey never saw.
@@ -433,14 +455,13 @@ class Loader {
     for (size_t file = 0; file < files_.size(); ++file) {
       RecordBuilder builder(schema_, schema_.key);
       const LineSink add = adder(file, builder);
-      const auto& sample = files_[file].survey.sample;
       const bool fits = capture([&] {
-                          for (size_t i = 0; i < sample.size(); i += files_.size()) {
+                          for (const auto& [line, cells] : files_[file].survey.sample) {
                             std::vector<Cell> row;
-                            for (const Survey::OwnedCell& cell : sample[i].second) {
+                            for (const Survey::OwnedCell& cell : cells) {
                               row.push_back({cell.column, cell.kind, cell.text});
                             }
-                            add(row, sample[i].first);
+                            add(row, line);
                           }
                         }).ok();
       if (fits) keys.append(builder.records().view(schema_), 0, builder.records().size);

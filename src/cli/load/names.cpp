@@ -258,6 +258,7 @@ std::vector<bool> ColumnNames::find_ignored(const std::vector<std::string>& head
       }
       first = &headings[i];
       found[i] = true;
+      ignoring_.insert(word);
     }
   }
   for (size_t i = 0; i < headings.size(); ++i) {

@@ -43,6 +43,7 @@ class ColumnNames {
   std::string heading_of(const std::string& name) const;
   // Once all files have been named.
   void require_all_renamed() const;
+  bool has_ignored(const std::string& word) const { return ignoring_.contains(word); }
   bool is_known(std::string_view heading) const;
   bool has_named_a_file() const { return !spellings_.empty(); }
   // With `keep_case`, a heading that is a good name stays as it is.
@@ -69,6 +70,7 @@ class ColumnNames {
   std::map<std::string, std::string> renamed_;         // By heading.
   std::set<std::string> unmet_;                        // Those headings that no file has had yet.
   std::vector<std::string> members_;                   // Known only since some JSON spells them so.
+  std::set<std::string> ignoring_;                     // The words that have left out a heading.
   std::map<std::string, bool> was_ignored_;            // By heading.
   std::multimap<std::string, std::string> spellings_;  // Headings, by their names.
 };

@@ -53,6 +53,7 @@ class RowFile {
   bool is_ruled_line(const CsvRow& row) const;
   void find_totals(Survey& survey);
   void check_for_bare_totals(const Survey& survey) const;
+  void check_for_summing_rows(const Survey& survey) const;
   bool is_named_as_totals(uint64_t line) const { return options_.totals_lines.contains(line); }
 
   std::filesystem::path path_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <utility>
 
 #include "base/error.h"
@@ -90,6 +91,20 @@ void Example::merge(const Example& later) {
   count += later.count;
 }
 
+void Amounts::add(double value, uint64_t line) {
+  if (value == 0 || !std::isfinite(value)) return;
+  merge({1, value < 0 ? 1U : 0U, value, std::abs(value), value, line});
+}
+
+void Amounts::merge(const Amounts& other) {
+  terms += other.terms;
+  negatives += other.negatives;
+  sum += other.sum;
+  largest = std::max(largest, other.largest);
+  if (other.last_line > last_line)
+    std::tie(last, last_line) = std::tie(other.last, other.last_line);
+}
+
 void ColumnSurvey::judge(Reading reading, bool fits, std::string_view text, uint64_t line) {
   if (!fits) misfits_.at(static_cast<size_t>(reading)).add(text, line);
 }
@@ -143,19 +158,26 @@ void ColumnSurvey::add_number(std::string_view text, uint64_t line) {
   const bool marked = std::ranges::any_of(text, [](char c) { return c == '.' || c == ','; });
   std::optional<Number> number;
   size_t readings = 0;
+  double value = 0;
   for (const Reading reading : {Reading::kPoint, Reading::kComma}) {
     if (marked && !is_tried(reading)) continue;
     const auto index = static_cast<size_t>(reading);
     if (marked || index == 0) number = read_number(text, index == 0 ? '.' : ',', scratch_);
     judge(reading, number.has_value(), text, line);
     if (!number) continue;
+    if (marked || index == 0) std::from_chars(number->plain.begin(), number->plain.end(), value);
+    amounts.at(index).add(value, line);
     has_fraction.at(index) |= !number->whole;
     has_odd_groups.at(index) |= number->grouped_by == '.' || number->grouped_by == ' ';
     if (++readings == 1) add_shape(*number, text, line);
   }
   if (!has_no_version_) add_version(text, line);
   if (!has_no_list) add_list(text, line);
-  if (!marked) return;
+  if (!marked) {
+    largest_unmarked = std::max(largest_unmarked, std::abs(value));
+    return;
+  }
+  has_padded_fraction |= text.ends_with('0');
   fractions.add(text, line);
   has_comma |= text.find(',') != text.npos;
   if (readings == 2) two_numbers.add(text, line);
@@ -277,7 +299,10 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   for (size_t i = 0; i < has_fraction.size(); ++i) {
     has_fraction.at(i) |= later.has_fraction.at(i);
     has_odd_groups.at(i) |= later.has_odd_groups.at(i);
+    amounts.at(i).merge(later.amounts.at(i));
   }
+  largest_unmarked = std::max(largest_unmarked, later.largest_unmarked);
+  has_padded_fraction |= later.has_padded_fraction;
   has_no_version_ |= later.has_no_version_;
   majors_of_tens_ |= later.majors_of_tens_;
   majors_of_ones_ |= later.majors_of_ones_;
@@ -310,10 +335,11 @@ void Survey::add(Row row, uint64_t line) {
   if (sample.size() > kMostSampled / 4) thin_sample();
 }
 
-void Survey::thin_sample() {
-  stride *= 2;
+void Survey::thin_sample(size_t step) {
+  stride *= step;
   size_t index = 0;
-  std::erase_if(sample, [&](const auto&) { return index++ % 2 != 0; });
+  std::erase_if(sample, [&](const auto&) { return index++ % step != 0; });
+  sample.shrink_to_fit();
 }
 
 void Survey::merge(Survey later) {

@@ -25,6 +25,20 @@ struct Example {
   explicit operator bool() const { return count > 0; }
 };
 
+// The numbers of a column other than zero, under one decimal mark.
+struct Amounts {
+  uint64_t terms = 0;
+  uint64_t negatives = 0;
+  double sum = 0;
+  double largest = 0;  // Without its sign.
+  double last = 0;
+  uint64_t last_line = 0;
+
+  void add(double value, uint64_t line);
+  void merge(const Amounts& other);
+  bool has_both_signs() const { return negatives > 0 && negatives < terms; }
+};
+
 enum class Reading : uint8_t { kPoint, kComma, kBool, kDayFirst, kMonthFirst, kText };
 
 struct ColumnSurvey {
@@ -83,6 +97,9 @@ struct ColumnSurvey {
   std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.
   bool has_time = false;
   bool has_dotted_date = false;
+  std::array<Amounts, 2> amounts;    // Under kPoint and kComma.
+  double largest_unmarked = 0;       // Of those with neither mark, without its sign.
+  bool has_padded_fraction = false;  // Such as 12.500.
   std::set<std::string_view> currencies;
   Fractions fractions;  // Of one file: `merge` leaves them out.
 
@@ -119,6 +136,8 @@ struct Survey {
   void merge(Survey later);
   // Gives each column a name, and merges those that get the same. An empty one drops it.
   void rename(const std::vector<std::string>& names);
+  // Keeps every `step`th of the sample.
+  void thin_sample(size_t step = 2);
   const ColumnSurvey* find(std::string_view name) const;
 
   uint64_t rows = 0;
@@ -138,7 +157,6 @@ struct Survey {
 
  private:
   ColumnSurvey& column_for(std::string_view name, size_t place_in_row);
-  void thin_sample();
 };
 
 }  // namespace chunkwise

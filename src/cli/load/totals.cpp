@@ -29,7 +29,6 @@ constexpr size_t kHeadingsTried = 3;  // Among many, some would add up by chance
 constexpr size_t kMostLinesNamed = 30;
 // A report rounds each row, and its total apart.
 constexpr double kRoundingShare = 1e-3;
-constexpr double kFloatShare = 1e-11;
 
 enum class Label : uint8_t { kNone, kInPhrase, kAlone };
 
@@ -106,11 +105,19 @@ size_t hash_of(std::string_view field) {
   return std::hash<std::string_view>()(trim(field));
 }
 
+}  // namespace
+
 bool is_near(double one, double other, double share) {
   return std::abs(one - other) <= std::abs(one) * share;
 }
 
-}  // namespace
+double bits_in(std::string_view field) {
+  double units = 0;
+  for (const char c : field.substr(0, field.find_last_of("123456789") + 1)) {
+    if (is_digit(c)) units = 10 * units + (c - '0');
+  }
+  return std::log2(std::max(units, 1.0));
+}
 
 std::optional<double> number_in(std::string_view field, size_t mark) {
   std::string scratch;

@@ -134,6 +134,12 @@ class TotalsFinder {
 // Under a point as the decimal mark if `mark` is 0, and otherwise under a comma.
 std::optional<double> number_in(std::string_view field, size_t mark);
 
+// By what a sum of floats may miss.
+inline constexpr double kFloatShare = 1e-11;
+bool is_near(double one, double other, double share = kFloatShare);
+// How unlikely a sum is to hit this number: 300 is hit as easily as 3, and 12.50 as 125.
+double bits_in(std::string_view field);
+
 // What a message tells the user to give --totals, who has `named` some lines already.
 std::string lines_to_give(const std::set<uint64_t>& named, std::span<const uint64_t> found,
                           bool has_more);
