@@ -20,3 +20,23 @@ My first guess overrated prices: 19.99 has 11 bits, but a list has few prices. T
 **Cost.** A dry run of 2 million rows with four columns of numbers takes 3.5 to 3.8 processor seconds for 3.1 to 3.3, two runs each in turn on a busy machine.
 
 **Tests.** `test_a_total_stops_the_load_whatever_its_word`, `test_a_sum_that_chance_explains_is_a_record`, `test_points_beside_counts_below_a_thousand_are_asked_about` and `test_rates_load_as_fractions`.
+
+## Folders, small sums, and a second trial
+
+A review of that fix (by a model) tried what its trial had not.
+
+| how it showed | cause | fix |
+|---|---|---|
+| a plain folder of 300 parts of four small counts stopped, as did 1,000 parts of prices | a chance of one in a few hundred was taken for each file alone | half of the files must have such a row, or one must have 9 bits more than the logarithm of their number |
+| `52`, `48` and `All,100` loaded, as did small sums of both signs | nothing but the digits was evidence | in the last row, a word such as `All`, `Net` or `Ergebnis` makes any exact sum enough. Without the sum it still counts for nothing |
+| `1.085` in one file was a fraction beside `950` in another | each file was judged alone | the column of all files is judged |
+
+| files | how many | load with the first fix | with these |
+|---|--:|--:|--:|
+| random plain ones, of 3 to 300 rows | 1,500 | 1,500 | 1,500 |
+| the public `vega-datasets` and Debian's release lists, of which 0.6 loads the same 60 | 62 | 60 | 60 |
+| a last row `ALL` below three or more | 301 | 0 | 0 |
+| the same, of small numbers of both signs | 31 | 30 | 1 |
+| `ALL` below two rows | 68 | 54 | 0 |
+
+**Tests.** `test_a_small_sum_under_a_word_that_may_name_one` and the two after it, and `test_counts_below_a_thousand_may_be_in_another_file`.

@@ -6,6 +6,6 @@
 
 **Cause.** Ruled lines needed two columns, a span needed a colon, and that header passed for an export's.
 
-**Fix.** One column asks at a ruled line below its header and at a count of rows. Any negative offset after a time without seconds may be a span. Two columns with an export's header ask at a known word that holds the exact sum, so such an export needs `--totals load`.
+**Fix.** One column asks at a ruled line below its header and at a count of rows. Any negative offset that is joined to a time without seconds may be a span. At first one after a space was too, which stopped plain files with `14:05 -0500`. Two columns with an export's header ask at a known word that holds the exact sum, so such an export needs `--totals load`.
 
 **Tests.** `test_what_an_sql_shell_writes_around_one_column`, `test_a_total_below_one_quoted_name` and `test_a_slot_of_time_is_not_taken_for_an_offset`.

@@ -434,6 +434,15 @@ def test_a_slot_of_time_is_not_taken_for_an_offset(load, slot):
     assert "may be a span of time" in load(f"id,slot\n1,2026-01-31 {slot}\n", "--key id")
 
 
+def test_an_offset_apart_from_its_time_is_no_slot(load):
+    [(_, at)] = load("id,at\n1,2026-01-31 14:05 -0500\n", "--key id")
+    assert (at.hour, at.minute) == (19, 5)
+
+
+def test_counts_below_a_thousand_may_be_in_another_file(load):
+    assert "--decimal comma" in load(["id,n\n1,1.085\n2,12.500\n", "id,n\n3,950\n"], "--key id")
+
+
 def test_an_ignore_that_matches_nothing_stops_the_load(load, table):
     text, made = "id,card_number\n1,x\n", table({"id": "int", "card_number": "str?"}, "id")
     for options, into in ("--key id", None), ("", made):

@@ -549,6 +549,28 @@ def test_a_sum_that_chance_explains_is_a_record(load, rows):
     assert len(load("\n".join(["name,n", *rows.split()]), "--key name")) == len(rows.split())
 
 
+@pytest.mark.parametrize(
+    "rows",
+    ["m,52 f,48 All,100", "a,10 b,15 c,25 ALL,50", "a,-2 b,5 c,1 Net,4", "a,1 b,2 Ergebnis,3"],
+)
+def test_a_small_sum_under_a_word_that_may_name_one(load, rows):
+    said = load("\n".join(["name,n", *rows.split()]), "--key name")
+    assert f"--totals {len(rows.split()) + 1}," in said
+
+
+def parts_with(*last_rows):
+    return [f"name,n\na{n},2\nb{n},3\nc{n},4\n{row}\n" for n, row in enumerate(last_rows)]
+
+
+def test_one_of_many_parts_adds_up_by_chance(load):
+    assert len(load(parts_with("d,9", "e,8", "f,7", "g,6"), "--key name")) == 16
+
+
+@pytest.mark.parametrize("last_rows", ["d,9 e,9 f,9 g,6", "d,8 ALL,9 f,7 g,6"])
+def test_totals_in_several_files(load, last_rows):
+    assert "load that file alone" in load(parts_with(*last_rows.split()), "--key name")
+
+
 def test_a_total_below_one_quoted_name(load):
     assert "--totals 5," in load('"ID",usd\n"a",5\n"b",7\n"c",9\n"Total",21\n', "--key ID")
 

@@ -113,11 +113,12 @@ class MomentReader {
     if (take_number(hour, 2) == 0 || !take(':') || take_number(minute, 2) != 2) return false;
     is_for_programs_ |= text_.starts_with(':');
     if (take(':') && (take_number(second, 2) != 2 || !read_fraction())) return false;
-    take(' ');
+    is_zone_apart_ = take(' ');
     const bool morning = take_word("am");
     if (morning || take_word("pm")) {
       if (hour < 1 || hour > 12) return false;
       hour = hour % 12 + (morning ? 0 : 12);
+      is_zone_apart_ = text_.starts_with(' ');
     }
     moment_.microseconds += ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond;
     return hour < 24 && minute < 60 && second < 60;
@@ -149,7 +150,7 @@ class MomentReader {
     const bool is_like_a_time = sign < 0 && !is_for_programs_ && text_.starts_with(':');
     if ((take(':') || !text_.empty()) && take_number(minutes, 2) != 2) return false;
     if (is_like_a_time && hours * 60 + minutes > kWesternmostMinutes) return false;
-    moment_.may_be_span = sign < 0 && !is_for_programs_;
+    moment_.may_be_span = is_like_a_time || (sign < 0 && !is_for_programs_ && !is_zone_apart_);
     moment_.offset_minutes = sign * (hours * 60 + minutes);
     moment_.microseconds -= kMicrosecondsPerSecond * *moment_.offset_minutes * 60;
     return hours < 24 && minutes < 60;
@@ -161,6 +162,7 @@ class MomentReader {
   int month_ = 0;
   int day_ = 0;
   bool is_for_programs_ = false;  // It has a T or seconds.
+  bool is_zone_apart_ = false;    // By a space, as in 14:05 -0500.
 };
 
 }  // namespace

@@ -19,13 +19,37 @@ Column chosen_column(const std::string& name, const std::string& type) {
 
 }  // namespace
 
-const Inference::Across& Inference::across(const std::string& name) const {
+void Proofs::add(const SurveyedFile& file, size_t reading) {
+  const Header& header = file.rows.header();
+  sources_.at(reading).emplace(header.dialect.delimiter,
+                               header.line != 0 ? header.fields : std::vector<std::string>());
+}
+
+std::optional<size_t> Proofs::settled_for(const SurveyedFile& file) const {
+  const Header& header = file.rows.header();
+  const size_t reading = has(0) ? 0 : 1;
+  if (has(0) == has(1) || !sources_.at(reading).contains({header.dialect.delimiter, header.fields}))
+    return std::nullopt;
+  return reading;
+}
+
+const Across& Inference::across(const std::string& name) const {
   const auto [place, is_new] = across_.try_emplace(name);
-  if (is_new) {
-    place->second.parts = parts_of(files_, name);
-    place->second.all = merged(place->second.parts);
+  Across& found = place->second;
+  if (!is_new) return found;
+  const Parts parts = parts_of(files_, name);
+  found.all = merged(parts);
+  found.has_versions = may_hold_versions(parts);
+  for (const auto& [file, column] : parts) {
+    if (is_as_typed(*file, *column)) found.typed.emplace_back(file, column);
+    found.shows_commas |= shows_mark(*file, kComma) && !shows_mark(*file, kPoint);
+    if (column->fits(kText) && column->fits(kPoint) != column->fits(kComma))
+      found.marks.add(*file, column->fits(kPoint) ? 0 : 1);
+    if (column->short_year) continue;
+    if (column->day_first) found.orders.add(*file, 0);
+    if (column->month_first) found.orders.add(*file, 1);
   }
-  return place->second;
+  return found;
 }
 
 std::vector<Column> Inference::columns() {
@@ -77,7 +101,7 @@ Column Inference::infer_column(const std::string& name) {
     if (column->values > 0 && chosen == chosen_.end()) types.insert(infer_type(file, *column));
   }
   if (types.contains(ColumnType::kTimestamp) &&
-      std::ranges::all_of(across(name).parts,
+      std::ranges::all_of(parts_of(files_, name),
                           [&](auto part) { return holds_dates(*part.second); })) {
     types = {ColumnType::kTimestamp};
   }
@@ -86,7 +110,7 @@ Column Inference::infer_column(const std::string& name) {
     types.erase(ColumnType::kInt);
     types.erase(ColumnType::kFloat);
   }
-  if (types == std::set{ColumnType::kFloat} && may_hold_versions(across(name).parts)) {
+  if (types == std::set{ColumnType::kFloat} && across(name).has_versions) {
     notes_.push_back(fmt::format("column '{}' may hold versions, so it stays text", name));
     types = {ColumnType::kStr};
   }
@@ -171,10 +195,7 @@ std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
   }
   if (!column.has_odd_groups.at(index) || options_.decimal_mark == "comma") return ColumnType::kInt;
   if (is_grouped_code(file, column)) return std::nullopt;
-  const bool has_commas = std::ranges::any_of(across(column.name).parts, [](auto part) {
-    return shows_mark(*part.first, kComma) && !shows_mark(*part.first, kPoint);
-  });
-  if (!has_commas) return std::nullopt;
+  if (!across(column.name).shows_commas) return std::nullopt;
   return ColumnType::kInt;
 }
 

@@ -27,6 +27,30 @@ struct Spelling {
   void apply(Cell& cell, Bytes& scratch) const;
 };
 
+// For each of two readings of a column, the delimiters and headers of the files that prove it.
+class Proofs {
+ public:
+  void add(const SurveyedFile& file, size_t reading);
+  bool has(size_t reading) const { return !sources_.at(reading).empty(); }
+  // Only files with the same header and delimiter, as from one source, can settle it for `file`;
+  // any can raise a doubt.
+  std::optional<size_t> settled_for(const SurveyedFile& file) const;
+
+ private:
+  // A file without a header has none of its fields here.
+  std::array<std::set<std::pair<char, std::vector<std::string>>>, 2> sources_;
+};
+
+// One column in all the files. Each file asks, so nothing here may take a walk over them.
+struct Across {
+  ColumnSurvey all;
+  Parts typed;  // Those that are `is_as_typed`.
+  bool has_versions = false;
+  bool shows_commas = false;  // Some file has decimal commas, and no points.
+  Proofs marks;               // Point and comma.
+  Proofs orders;              // Day first and month first.
+};
+
 class Inference {
  public:
   // The first values of one of the table's columns of text.
@@ -47,11 +71,6 @@ class Inference {
   const std::vector<std::string>& notes() const { return notes_; }
 
  private:
-  // One column in all the files.
-  struct Across {
-    Parts parts;
-    ColumnSurvey all;
-  };
   const Across& across(const std::string& name) const;
 
   // inference.cpp: the types of a new table.

@@ -14,34 +14,6 @@ namespace {
 
 using enum Reading;
 
-// Of two readings, the ones that a column proves in the load's files. Only files with the same
-// header and delimiter, as from one source, can settle it for `file`; any can raise a doubt.
-struct Proof {
-  std::array<bool, 2> anywhere{};
-  std::array<bool, 2> in_twin{};
-
-  std::optional<size_t> settled() const {
-    if (anywhere[0] == anywhere[1] || in_twin != anywhere) return std::nullopt;
-    return anywhere[0] ? 0 : 1;
-  }
-};
-
-template <class Proves>
-Proof proof_for(const SurveyedFile& file, const Parts& parts, const Proves& proves) {
-  Proof proof;
-  for (const auto& [other, column] : parts) {
-    if (!proves(*column, 0) && !proves(*column, 1)) continue;
-    const Header& header = other->rows.header();
-    const bool is_twin = header.line != 0 && header.fields == file.rows.header().fields &&
-                         header.dialect.delimiter == file.rows.header().dialect.delimiter;
-    for (const size_t reading : {0U, 1U}) {
-      proof.anywhere.at(reading) |= proves(*column, reading);
-      proof.in_twin.at(reading) |= proves(*column, reading) && is_twin;
-    }
-  }
-  return proof;
-}
-
 std::string as_date(int64_t microseconds) {
   return absl::FormatTime("%E4Y-%m-%d", absl::FromUnixMicros(microseconds), absl::UTCTimeZone());
 }
@@ -67,10 +39,11 @@ bool has_counts_below_a_thousand(const ColumnSurvey& column) {
 }
 
 // Whether 1.085 is just that, as programs write it. Any doubt goes to the user.
-bool is_plain_fraction(const SurveyedFile& file, const ColumnSurvey& column) {
+bool is_plain_fraction(const SurveyedFile& file, const ColumnSurvey& column,
+                       const ColumnSurvey& in_all_files) {
   if (column.has_comma || !column.currencies.empty() || may_group_by_dots(file)) return false;
   const Header& header = file.rows.header();
-  if (header.dialect.exported.empty() && has_counts_below_a_thousand(column)) return false;
+  if (header.dialect.exported.empty() && has_counts_below_a_thousand(in_all_files)) return false;
   return header.dialect.delimiter == ',' && header.fields.size() > 1;
 }
 
@@ -123,13 +96,9 @@ char Inference::decimal_mark(const SurveyedFile& file, const ColumnSurvey& colum
   if (!column.fits(kText)) return '.';  // JSON.
   if (!options_.decimal_mark.empty()) return options_.decimal_mark == "comma" ? ',' : '.';
   if (!is_either_number(column)) return likelier(column, kPoint, kComma) == kPoint ? '.' : ',';
-  const Proof proof =
-      proof_for(file, across(column.name).parts, [](const ColumnSurvey& part, size_t mark) {
-        return part.fits(kText) && part.fits(mark == 0 ? kPoint : kComma) &&
-               !part.fits(mark == 0 ? kComma : kPoint);
-      });
-  if (const auto mark = proof.settled()) return mark == 0 ? '.' : ',';
-  if (!proof.anywhere[1] && is_plain_fraction(file, column)) return '.';
+  const Across& all_files = across(column.name);
+  if (const auto mark = all_files.marks.settled_for(file)) return mark == 0 ? '.' : ',';
+  if (!all_files.marks.has(1) && is_plain_fraction(file, column, all_files.all)) return '.';
   const auto read_with = [&](char mark) {
     std::string scratch;
     return std::string(
@@ -150,11 +119,8 @@ DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& co
     if (column.day_first || column.month_first || !column.two_dates) {
       return column.month_first.count > column.day_first.count ? kByMonth : kByDay;
     }
-    const Proof proof =
-        proof_for(file, across(column.name).parts, [](const ColumnSurvey& part, size_t order) {
-          return !part.short_year && (order == 0 ? part.day_first : part.month_first);
-        });
-    if (const auto order = proof.settled()) return order == 0 ? kByDay : kByMonth;
+    if (const auto order = across(column.name).orders.settled_for(file))
+      return order == 0 ? kByDay : kByMonth;
   }
   const Example& seen = column.short_year ? column.short_year : column.two_dates;
   const auto read_as = [&](DateOrder order) {
@@ -254,7 +220,7 @@ void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& colu
     ask_for_type(file, column, column.long_number, type, "whose digits a float would not keep",
                  "round it");
     if (column.tenth_version &&
-        (may_hold_versions({{&file, &column}}) || may_hold_versions(across(column.name).parts))) {
+        (may_hold_versions({{&file, &column}}) || across(column.name).has_versions)) {
       ask_for_type(file, column, column.tenth_version, type,
                    "which may be a version that a float would not keep as written",
                    "take it for a number");
@@ -302,8 +268,7 @@ void Inference::check_twins(const SurveyedFile& file, const ColumnSurvey& column
   all.merge(column.fractions);
   if (ask(file, all) || chosen_.contains(column.name)) return;
   if (!all.may_hide_twins() || !may_be_label()) return;
-  Parts parts = across(column.name).parts;
-  std::erase_if(parts, [](auto part) { return !is_as_typed(*part.first, *part.second); });
+  const Parts& parts = across(column.name).typed;
   if (parts.back().first == &file) compare_all_fractions(parts, is_label, ask);
 }
 
@@ -391,7 +356,7 @@ bool Inference::rewrites_dates(const std::string& name) {
   if (const auto chosen = chosen_.find(name); chosen != chosen_.end()) {
     return chosen->second.starts_with("date");
   }
-  Parts parts = across(name).parts;
+  Parts parts = parts_of(files_, name);
   std::erase_if(parts, [](auto part) { return part.second->strings == part.second->values; });
   const auto spelled =
       std::ranges::find_if(parts, [](auto part) { return bool(part.second->spelled_date); });

@@ -14,6 +14,7 @@
 #include "cli/load/file_list.h"
 #include "cli/load/inference.h"
 #include "cli/load/repeats.h"
+#include "cli/load/totals.h"
 #include "cli/printing.h"
 #include "cli/table_draft.h"
 #include "cli/uplink.h"
@@ -176,7 +177,29 @@ class Loader {
     }
     names_.require_all_renamed();
     check_ignored();
+    if (options_.totals != "load") check_for_summing_rows();
     bar_.clear();
+  }
+
+  // Reports each have their totals, where only a few of many parts add up by chance.
+  void check_for_summing_rows() const {
+    std::vector<std::pair<const RowFile*, SummingRows>> found;
+    for (const SurveyedFile& file : files_) {
+      SummingRows rows = file.rows.find_summing_rows(file.survey);
+      if (!rows.lines.empty()) found.emplace_back(&file.rows, std::move(rows));
+    }
+    for (const auto& [file, rows] : found) {
+      if (2 * found.size() < files_.size() && !rows.stand_out_among(files_.size())) continue;
+      throw file->blame(LineError(
+          rows.lines[0],
+          fmt::format(
+              "this looks like a row of totals, since it holds the exact sum of other rows; "
+              "{}give the lines of all totals, as in --totals {}, to leave them out, or say "
+              "--totals {} if all rows are records",
+              files_.size() > 1 ? "load that file alone, and " : "",
+              lines_to_give(options_.totals_lines, rows.lines, false),
+              option_to_load(options_.totals_lines))));
+    }
   }
 
   // A mistyped word would let in the very column that was to stay out.

@@ -9,7 +9,6 @@
 #include "base/text.h"
 #include "cli/load/bare_totals.h"
 #include "cli/load/spellings.h"
-#include "cli/load/summing_rows.h"
 #include "cli/load/totals.h"
 #include "server/api/json_records.h"
 
@@ -135,7 +134,6 @@ void RowFile::settle(Survey& survey, ColumnNames& names) {
   }
   if (format_ != TextFormat::kDelimited) return name_members(survey, names);
   if (options_.totals != "load" && header_.dialect.exported.empty()) check_for_bare_totals(survey);
-  if (options_.totals != "load") check_for_summing_rows(survey);
   check_row_ends(survey);
 }
 
@@ -301,32 +299,25 @@ void RowFile::check_for_bare_totals(const Survey& survey) const {
                   lines_to_give(options_.totals_lines, lines, !at_end))));
 }
 
-void RowFile::check_for_summing_rows(const Survey& survey) const {
+SummingRows RowFile::find_summing_rows(const Survey& survey) const {
+  if (format_ != TextFormat::kDelimited) return {};
   // Of two names, people too quote only the first, as Excel takes a file that begins ID for SYLK.
   const bool is_exported = !header_.dialect.exported.empty();
-  if (is_exported && columns_.size() > 2) return;
+  if (is_exported && columns_.size() > 2) return {};
   std::vector<const ColumnSurvey*> amounts;
   for (const std::string& name : columns_) {
     amounts.push_back(std::ranges::count(survey.key, fold_name(name)) > 0 ? nullptr
                                                                           : survey.find(name));
   }
   SummingRowsFinder finder(amounts, survey.last_line, is_exported);
-  if (!finder.wants_more()) return;
+  if (!finder.wants_more()) return {};
   read_blocks(kFewRows, [&](const TextBlock& block) {
     read_rows(block, [&](const CsvRow& row, bool /*is_last*/) {
       if (!std::ranges::binary_search(totals_, row.line)) finder.add(row);
     });
     return finder.wants_more();
   });
-  const std::vector<uint64_t> lines = finder.lines();
-  if (lines.empty()) return;
-  throw blame(LineError(
-      lines[0],
-      fmt::format("this looks like a row of totals, since it holds the exact sum of other rows; "
-                  "give the lines of all totals, as in --totals {}, to leave them out, or say "
-                  "--totals {} if all rows are records",
-                  lines_to_give(options_.totals_lines, lines, false),
-                  option_to_load(options_.totals_lines))));
+  return finder.found();
 }
 
 std::vector<std::string> RowFile::notes(const Survey& survey) const {

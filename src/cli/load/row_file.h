@@ -5,6 +5,7 @@
 
 #include "cli/load/blocks.h"
 #include "cli/load/later_headers.h"
+#include "cli/load/summing_rows.h"
 #include "cli/load/survey.h"
 
 namespace chunkwise {
@@ -27,6 +28,8 @@ class RowFile {
   Survey survey(const TextBlock& block, const std::vector<std::string>& key) const;
   // Decides what takes the whole file: the names of JSON members, and which rows are totals.
   void settle(Survey& survey, ColumnNames& names);
+  // Once it is settled.
+  SummingRows find_summing_rows(const Survey& survey) const;
   bool skips_second_header() const { return later_headers_.skipped_row() != nullptr; }
   // The user may have seen only the one that `other` skips, and this file's may be a record.
   void check_second_header(const RowFile& other) const;
@@ -53,7 +56,6 @@ class RowFile {
   bool is_ruled_line(const CsvRow& row) const;
   void find_totals(Survey& survey);
   void check_for_bare_totals(const Survey& survey) const;
-  void check_for_summing_rows(const Survey& survey) const;
   bool is_named_as_totals(uint64_t line) const { return options_.totals_lines.contains(line); }
 
   std::filesystem::path path_;

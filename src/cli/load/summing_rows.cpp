@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/text.h"
+#include "cli/load/names.h"
 #include "cli/load/totals.h"
 
 namespace chunkwise {
@@ -12,10 +14,18 @@ constexpr uint64_t kRowsOfGroups = 10'000;
 
 // Evidence, in bits. journal/bugs/wrong-1945-totals-under-any-word.md has the trial that set these.
 constexpr double kEnough = 9;
-constexpr double kEnoughInDoubt =
-    14;  // For two terms, beside other numbers, or in any but the last row.
+// For two terms, beside other numbers, or in any but the last row.
+constexpr double kEnoughInDoubt = 14;
 constexpr double kEnoughForGroups = 12;
 constexpr double kMostForAGroupOfTwo = 8;
+
+// Records have these words too, so they count only beside an exact sum.
+bool may_name_a_sum(std::string_view field) {
+  static const NameSet words = {"all",      "both",      "overall", "combined", "net",   "balance",
+                                "result",   "aggregate", "alle",    "ergebnis", "saldo", "netto",
+                                "ensemble", "tous",      "solde",   "todos",    "tutti"};
+  return words.contains(trim(field));
+}
 
 bool is_half_of(double value, const Amounts& all) {
   return value != 0 && is_near(2 * value, all.sum);
@@ -26,6 +36,10 @@ bool may_have_a_total(const Amounts& all) {
 }
 
 }  // namespace
+
+bool SummingRows::stand_out_among(size_t files) const {
+  return bits >= kEnough + std::log2(static_cast<double>(files));
+}
 
 SummingRowsFinder::SummingRowsFinder(const std::vector<const ColumnSurvey*>& columns,
                                      uint64_t last_line, bool needs_known_word)
@@ -72,8 +86,10 @@ void SummingRowsFinder::add(const CsvRow& row) {
     is_half |= is_half_of(value, series.all);
     if (follows_groups && value != 0) follow_groups(series, row, value);
   }
-  if (is_half && may_be_a_total(row.fields) && is_total_of_all(row)) {
-    totals_of_all_.push_back(row.line);
+  if (!is_half || !may_be_a_total(row.fields)) return;
+  if (const std::optional<double> bits = as_total_of_all(row)) {
+    totals_of_all_.lines.push_back(row.line);
+    totals_of_all_.bits = std::max(totals_of_all_.bits, *bits);
   }
 }
 
@@ -99,8 +115,9 @@ void SummingRowsFinder::follow_groups(Series& series, const CsvRow& row, double 
   series.terms = 0;
 }
 
-bool SummingRowsFinder::is_total_of_all(const CsvRow& row) const {
-  double bits = 0;
+std::optional<double> SummingRowsFinder::as_total_of_all(const CsvRow& row) const {
+  const bool is_named = row.line == last_line_ && std::ranges::any_of(row.fields, may_name_a_sum);
+  double bits = is_named ? kEnoughInDoubt : 0;
   uint64_t terms = 0;
   int sums_over_others = 0;
   bool is_plain = false;  // A sum that few tables of small numbers have by chance.
@@ -117,13 +134,15 @@ bool SummingRowsFinder::is_total_of_all(const CsvRow& row) const {
     const bool are_shares = is_near(series.all.sum, 100) || is_near(series.all.sum, 1);
     is_plain |= !series.all.has_both_signs() && !are_shares;
   }
-  if (terms == 2 || row.line != last_line_ || sums_over_others < 0) return bits >= kEnoughInDoubt;
-  return bits >= kEnough || (is_plain && sums_over_others > 0);
+  const bool is_in_doubt = terms == 2 || row.line != last_line_ || sums_over_others < 0;
+  const bool is_enough =
+      is_in_doubt ? bits >= kEnoughInDoubt : bits >= kEnough || (is_plain && sums_over_others > 0);
+  return is_enough ? std::optional(bits) : std::nullopt;
 }
 
-std::vector<uint64_t> SummingRowsFinder::lines() const {
+SummingRows SummingRowsFinder::found() const {
   for (const Series& series : series_) {
-    if (series.subtotals > 1 && series.bits >= kEnoughForGroups) return series.lines;
+    if (series.subtotals > 1 && series.bits >= kEnoughForGroups) return {series.lines, series.bits};
   }
   return totals_of_all_;
 }

@@ -8,6 +8,14 @@
 
 namespace chunkwise {
 
+struct SummingRows {
+  std::vector<uint64_t> lines;
+  double bits = 0;  // The evidence.
+
+  // Among so many files, some have such rows by chance.
+  bool stand_out_among(size_t files) const;
+};
+
 class SummingRowsFinder {
  public:
   // By place, the survey of each column that may hold amounts, and else null. With
@@ -18,7 +26,7 @@ class SummingRowsFinder {
   // For each row that the survey has.
   void add(const CsvRow& row);
   bool wants_more() const;
-  std::vector<uint64_t> lines() const;
+  SummingRows found() const;
 
  private:
   // One column, under one decimal mark.
@@ -39,13 +47,14 @@ class SummingRowsFinder {
 
   bool may_be_a_total(Fields fields) const;
   void follow_groups(Series& series, const CsvRow& row, double value) const;
-  bool is_total_of_all(const CsvRow& row) const;
+  // The evidence for it, if there is enough.
+  std::optional<double> as_total_of_all(const CsvRow& row) const;
 
   std::vector<Series> series_;
   uint64_t last_line_;
   bool needs_known_word_;
   uint64_t rows_ = 0;
-  std::vector<uint64_t> totals_of_all_;
+  SummingRows totals_of_all_;
 };
 
 }  // namespace chunkwise
