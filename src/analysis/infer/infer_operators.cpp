@@ -89,6 +89,15 @@ bool is_reflected_otherwise(const std::string& symbol, Kinds left, Kinds right, 
           (right & kDicts & ~kinds_of(Kind::kCounter)) != 0);
 }
 
+// A signalling NaN raises if it meets a number, and so may a value of a library's.
+bool can_be_equated(const Heap& heap, const Abstract& left, const Abstract& right) {
+  const auto may_object = [&](const Abstract& value, const Abstract& other) {
+    return (heap.everything_in(value).kinds & (kDecimal | kBuilt | kForeign)) != 0 &&
+           !other.only(kNone | kStr | kBytes);
+  };
+  return !may_object(left, right) && !may_object(right, left);
+}
+
 }  // namespace
 
 bool Inferrer::is_slice(const Abstract& key) const {
@@ -290,10 +299,12 @@ Abstract Inferrer::compare(const Name& relation, const Abstract& left, const Abs
     result.merge(run_special_methods(compared));
     cannot_raise((left.only(kStr) && right.only(kStr)) ||
                  (right.kinds == 0 && (containers & ~(kSequences | kSets | kDicts)) == 0 &&
-                  heap_.is_hashable(left) && !now_->runs_job_code));
+                  heap_.is_hashable(left) && !now_->runs_job_code &&
+                  ((containers & kSequences) == 0 || can_be_equated(heap_, left, right))));
   } else {
     result.merge(run_special_methods(both));
-    cannot_raise(relation.has(kEquates) ? !now_->runs_job_code : are_ordered(left, right));
+    cannot_raise(relation.has(kEquates) ? !now_->runs_job_code && can_be_equated(heap_, left, right)
+                                        : are_ordered(left, right));
   }
   return result;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/infer/effort.h"
 #include "base/probe.h"
 #include "base/text.h"
 #include "cpython/dict_keys.h"
@@ -81,6 +82,7 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
     assumptions.closed_over.merge(Place::closed_over_in(level.frame));
   }
   try {
+    const analysis::Effort effort;
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
       if (auto loop = Lowerer(nest, source, records, entries, rest, assumptions).run()) {
         if (lessons != nullptr && attempt >= kManyAttempts) {
@@ -96,6 +98,8 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
     }
   } catch (const Unsupported& unsupported) {
     return NotLowered{unsupported.what};
+  } catch (const analysis::TooIntricate&) {
+    return NotLowered{analysis::kTooIntricate};
   } catch (const NotPlainData& what) {
     return NotLowered{std::string("the loop uses ") + what.what()};
   } catch (const py::error_already_set& error) {
