@@ -35,7 +35,7 @@ VALUES = """
     t.seq t.wild t.price t.tag t.blob t.at t.note None HUGE SIGNAL Decimal('NaN') NAIVE TOUCHY
     Decimal('sNaN'+t.tag[:0]) Open(t.seq) [t.seq] (t.seq,[]) (SIGNAL,) SIGNALS BY_SIGNAL {t.seq}
     slice(t.seq) range(t.seq) fractions.Fraction(t.seq) 1j t.at.date() t.at-t.at -2**63
-    re.match('',t.tag) t.tag.upper
+    re.match('',t.tag) str.upper
 """.split()
 OTHERS = "t.seq t.wild t.price t.tag t.at [t.seq] (t.seq,) {1:t.seq} {t.seq} t.blob".split()
 OF_ONE = """
