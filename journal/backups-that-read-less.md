@@ -17,3 +17,5 @@ The log does not keep where streams were at a tag, so it has no offsets.
 **Encryption** wraps the store, so that pages, digests and listings needed no change. OpenSSL was linked already; libsodium would have been one call in place of five, but another package on every machine.
 Each file's key comes from a salt and its name, so nonces need no care and files cannot be swapped. The catalog stays plain, because nodes read it to see whether they share a folder. It has format 3, or 0.5 would take the files for damaged ones and add plain ones.
 A node of 0.5 would ignore the key, so the command refuses such a cluster. The key cannot be changed within a place.
+
+**The trust in ETags was wrong, and is gone** ([loss-1924](bugs/loss-1924-a-backup-built-on-a-rotten-page.md)). A server lists the ETag that it stored at the put, whatever has become of the bytes. So the chosen row had the very fault for which the second was turned down.

@@ -17,8 +17,8 @@ namespace chunkwise {
 namespace {
 
 constexpr int kFormat = 2;
-// So that no earlier release adds plain files, or takes the others for damaged ones.
-constexpr int kEncryptedFormat = 3;
+// With a key or a tag. 0.5 refuses it, as it would add plain files, or drop the tags.
+constexpr int kFormatOf06 = 3;
 constexpr size_t kLeastKeyBytes = 32;
 // It shows that the place has a finished backup, and tells earlier releases the format. It is a
 // spare copy of the catalog.
@@ -62,8 +62,8 @@ bool lacks_room_for_catalog(const BackupPlace& folder) {
   return error == ENOSPC || error == EDQUOT;
 }
 
-Bytes seal(const Json& contents) {
-  return to_text({{"format", contents.contains("key_name") ? kEncryptedFormat : kFormat},
+Bytes seal(const Json& contents, int format) {
+  return to_text({{"format", format},
                   {"checksum", checksum_text(checksum(to_text(contents)))},
                   {"contents", contents}});
 }
@@ -71,13 +71,13 @@ Bytes seal(const Json& contents) {
 Json unseal(const Bytes& text, const std::string& path, int format) {
   auto sealed = capture([&] { return parse_json(text); });
   const bool readable = sealed.ok() && sealed->is_object();
-  if (readable && (*sealed)["format"] == kEncryptedFormat) (*sealed)["format"] = kFormat;
+  if (readable && (*sealed)["format"] == kFormatOf06) (*sealed)["format"] = kFormat;
   if (readable && (*sealed)["format"] != format) {
     if ((*sealed)["format"] == kFormat) {
       throw Error(ErrorCode::kInvalidInput, "the {} beside {} is missing", kCatalogFile, path);
     }
     throw Error(ErrorCode::kInvalidInput, "the backup has format {}, and this build reads up to {}",
-                to_text((*sealed)["format"]), kEncryptedFormat);
+                to_text((*sealed)["format"]), kFormatOf06);
   }
   if (readable &&
       (*sealed)["checksum"] == checksum_text(checksum(to_text((*sealed)["contents"])))) {
@@ -121,7 +121,9 @@ Bytes encode_catalog(const BackupCatalog& catalog) {
                    {"writer", catalog.writer},
                    {"revision", catalog.revision}};
   if (!catalog.key_name.empty()) contents["key_name"] = catalog.key_name;
-  return seal(contents);
+  const bool has_tags =
+      !std::ranges::all_of(catalog.entries(), &std::string::empty, &CatalogEntry::tag);
+  return seal(contents, has_tags || !catalog.key_name.empty() ? kFormatOf06 : kFormat);
 }
 
 BackupCatalog decode_catalog(const Bytes& text, const BackupPlace& place,

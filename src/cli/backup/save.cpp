@@ -2,6 +2,7 @@
 // records go from the nodes to the place.
 
 #include <absl/time/clock.h>
+#include <fmt/ranges.h>
 
 #include "base/checksum.h"
 #include "cli/backup/repository.h"
@@ -18,8 +19,6 @@ constexpr int kMostVainBeginnings = 10;
 constexpr Duration kLeastCheckpointGap = 1s;
 constexpr size_t kTierAskers = 64;
 constexpr int kGapPerCheckpointTime = 20;
-// Files are read again after this, whatever their store says of them.
-constexpr int64_t kSecondsVouchedFor = int64_t{7} * 86'400;
 
 // The backup cannot go on at its snapshot, or with its layers.
 struct BeginAgain {
@@ -45,19 +44,6 @@ void require_outside_nodes(const BackupPlace& place) {
                   folder.string());
     }
   }
-}
-
-// Changes with any of the table's files. Empty if the store does not answer for them all.
-std::string digest_of_etags(const SavedTable& table, const ObjectStore::Entries& files) {
-  uint64_t digest = 0;
-  for (const BackupLayer& layer : table.layers) {
-    for (const BackupFile& file : layer.files()) {
-      const auto found = files.find(file.name);
-      if (found == files.end() || found->second.etag.empty()) return "";
-      digest = checksum(file.name + found->second.etag, digest);
-    }
-  }
-  return checksum_text(digest);
 }
 
 SavedLayer save_through_client(Uplink& link, ApiClient& client, const SavedTable& table,
@@ -100,9 +86,14 @@ class Backup {
       capture([&] { checkpoint(); });
       saved.take();
     }
-    note_checks();
     const CatalogEntry entry = summarize();
     repository_.finish(entry, listing_);
+    if (options_.tables.empty() && !left_out_.empty()) {
+      fmt::print(stderr,
+                 "warning: the tag does not keep {}, as its owner may not read them, so backup {} "
+                 "has only some tables\n",
+                 fmt::join(left_out_, ", "), entry.number);
+    }
     for (const auto& [name, table] : listing_.tables) {
       fmt::print("saved {} records of {}\n", table.records, name);
     }
@@ -131,6 +122,12 @@ class Backup {
       throw Error(ErrorCode::kInvalidInput,
                   "the cluster's release cannot encrypt a backup or take one at a tag; upgrade it");
     }
+    if (options_.tag && options_.tables.empty() && !cluster.contains("left_out")) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the node's release does not say which tables the tag lacks; upgrade it, or name "
+                  "the tables with --table");
+    }
+    left_out_ = cluster.value("left_out", std::vector<std::string>());
     described_.clear();
     for (const Json& table : cluster.at("tables")) {
       const std::string name = table.at("name");
@@ -163,6 +160,8 @@ class Backup {
     };
     // A tag's may be far out of date, so those come last.
     std::vector<CatalogEntry> entries = catalog.entries();
+    if (options_.full)
+      std::erase_if(entries, [&](const CatalogEntry& entry) { return entry.number != number_; });
     std::ranges::sort(entries, {}, [&](const CatalogEntry& entry) {
       return std::pair(entry.tag.empty() || entry.number == number_, entry.number);
     });
@@ -192,36 +191,7 @@ class Backup {
       std::erase_if(table.layers, [&](const BackupLayer& layer) {
         return std::ranges::any_of(layer.files(), is_lost);
       });
-      const Json check = table.description.value("check", Json());
-      if (options_.full || check.is_null() || check.at("etags") != digest_of_etags(table, files))
-        continue;
-      const int64_t age = began_ - check.at("time").get<int64_t>();
-      if (age >= 0 && age < kSecondsVouchedFor) vouched_[name] = check;
     }
-  }
-
-  // What lets the next backup leave a table's files unread.
-  void note_checks() {
-    if (repository_.place().is_folder()) return;
-    const ObjectStore::Entries files = repository_.store().list("");
-    for (auto& [name, table] : listing_.tables) {
-      const std::string etags = digest_of_etags(table, files);
-      if (etags.empty()) continue;
-      const Json time = vouched_.contains(name) ? vouched_.at(name).at("time") : Json(began_);
-      table.description["check"] = {
-          {"etags", etags}, {"time", time}, {"snapshot", listing_.snapshot}};
-    }
-  }
-
-  // Whether the vouched-for layers of `earlier` give just the records that `table` has there.
-  bool is_unchanged(const std::string& name, const Json& earlier, const Json& table,
-                    const Json& snapshot) const {
-    const auto is_same = [&](const char* member) {
-      return earlier.value(member, Json()) == table.value(member, Json());
-    };
-    return vouched_.contains(name) && earlier.contains("check") &&
-           std::ranges::all_of(std::array{"id", "columns", "last_change", "purges"}, is_same) &&
-           table.at("last_change") <= std::min(snapshot, vouched_.at(name).at("snapshot"));
   }
 
   void note_archive_tiers(std::vector<BackupFile> needed, ObjectStore::Entries& files) {
@@ -284,9 +254,8 @@ class Backup {
       if (!is_same && purges != earlier.description["purges"]) continue;
       if (purge != 0 && purge != earlier.description["heeded_purge"]) continue;
       table.layers = std::move(earlier.layers);
-      if ((were_saved.contains(name) && is_same &&
-           description.at("last_change") <= listing_.snapshot) ||
-          is_unchanged(name, earlier.description, table.description, cluster.at("snapshot"))) {
+      if (were_saved.contains(name) && is_same &&
+          description.at("last_change") <= listing_.snapshot) {
         table.records = earlier.records;
         saved_.insert(name);
       }
@@ -336,8 +305,7 @@ class Backup {
     for (const std::lock_guard lock(layers_); const size_t layer : range.plan.below) {
       // A layer's pages are checked once, with the range in which it begins.
       BackupLayer& below = order.below.emplace_back(table.layers[layer]);
-      if (!order.keys.contains(below.keys.begin) || vouched_.contains(description.at("name")))
-        below.pages.clear();
+      if (!order.keys.contains(below.keys.begin)) below.pages.clear();
     }
     const uint64_t snapshot = listing_.snapshot;
     Result<Json> saved = capture([&] {
@@ -407,7 +375,8 @@ class Backup {
   }
 
   CatalogEntry summarize() const {
-    CatalogEntry entry{number_, time_, listing_.snapshot, options_.tables.empty()};
+    CatalogEntry entry{number_, time_, listing_.snapshot,
+                       options_.tables.empty() && left_out_.empty()};
     entry.tag = options_.tag.value_or("");
     uint64_t ids = 0;
     for (const auto& [name, table] : listing_.tables) {
@@ -430,10 +399,8 @@ class Backup {
   TransferWorkers workers_;
   uint64_t number_ = 0;
   std::string time_;
-  int64_t began_ = absl::ToUnixSeconds(absl::Now());
-  // The last checks of the tables whose files the store says are as they were then.
-  std::map<std::string, Json> vouched_;
   std::map<std::string, Json> described_;  // The chosen tables, at the snapshot.
+  std::vector<std::string> left_out_;  // Those that existed then, and that the tag does not keep.
   Time next_checkpoint_ = now() + kLeastCheckpointGap;
 
   std::mutex layers_;  // For what follows, while the workers run.

@@ -61,7 +61,11 @@ BackupFile write_file(ObjectStore& store, uint64_t backup, std::string_view suff
 }
 
 Bytes read_file(ObjectStore& store, const BackupPlace& place, const BackupFile& file) {
-  std::optional<ObjectStore::Object> found = store.get(file.name);
+  auto read = capture([&] { return store.get(file.name); });
+  // That is how a bad sector shows.
+  if (!read && read.error().code() == ErrorCode::kDiskFailure)
+    throw Error(ErrorCode::kCorrupt, "{}", read.error().what());
+  std::optional<ObjectStore::Object> found = read.take();
   if (found && checksum(found->bytes) == file.checksum) return std::move(found->bytes);
   throw Error(ErrorCode::kCorrupt, "{} is {}", place.path_of(file.name),
               found ? "damaged" : "missing");

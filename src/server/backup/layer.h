@@ -60,9 +60,9 @@ std::string file_prefix(uint64_t backup);
 bool is_backup_file(const std::string& name);
 BackupFile write_file(ObjectStore& store, uint64_t backup, std::string_view suffix,
                       std::string_view bytes, uint64_t records = 0);
-// Throws kCorrupt, saying that the file is missing or damaged.
+// Throws kCorrupt, saying that the file is missing, damaged or unreadable.
 Bytes read_file(ObjectStore& store, const BackupPlace& place, const BackupFile& file);
-// Reads all of it. False if it is missing or damaged.
+// Reads all of it. False where `read_file` throws kCorrupt.
 bool is_sound(ObjectStore& store, const BackupPlace& place, const BackupFile& file);
 
 std::string key_token(const Key& key);

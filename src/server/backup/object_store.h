@@ -46,7 +46,6 @@ class ObjectStore {
     uint64_t bytes = 0;
     bool is_archived = false;  // It can be removed, but not read.
     bool is_tiered = false;    // Only `is_in_archive_tier` can tell whether it is archived.
-    std::string etag;  // Empty unless the store itself answers for the contents, as S3 does.
   };
   using Entries = std::map<std::string, Entry>;
 

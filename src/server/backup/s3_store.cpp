@@ -201,9 +201,9 @@ class S3Store final : public ObjectStore {
         const std::string key = entry.get("Key", "");
         if (tag != "Contents" || !key.starts_with(prefix_) || key == prefix_) continue;
         const std::string storage = entry.get("StorageClass", "");
-        files[key.substr(prefix_.size())] = {
-            entry.get<uint64_t>("Size", 0), among(storage, {"GLACIER", "DEEP_ARCHIVE"}),
-            storage == "INTELLIGENT_TIERING", entry.get("ETag", "")};
+        files[key.substr(prefix_.size())] = {entry.get<uint64_t>("Size", 0),
+                                             among(storage, {"GLACIER", "DEEP_ARCHIVE"}),
+                                             storage == "INTELLIGENT_TIERING"};
       }
       if (reply.is_last_page()) return files;
       request.query =

@@ -62,6 +62,7 @@ struct BackupPoint {
   Epoch snapshot;
   std::vector<TableId> tables;
   Streams streams;
+  std::vector<std::string> left_out;  // The tables of that time that a tag does not keep.
 };
 
 // Only the log has the offsets, and this node's layout may be past the epoch of its answer.
@@ -88,8 +89,12 @@ Task<BackupPoint> point_of_tag(const ApiCall& call, std::string name) {
   BackupPoint point{co_await store.snapshots().find_tag(name, call.deadline())};
   const Layout& layout = store.view().layout();
   for (const auto& [id, table] : layout.tables()) {
-    if (!table.draft && table.created <= point.snapshot && layout.is_tagged(point.snapshot, id))
+    if (table.draft || table.created > point.snapshot) continue;
+    if (layout.is_tagged(point.snapshot, id)) {
       point.tables.push_back(id);
+    } else {
+      point.left_out.push_back(table.name);
+    }
   }
   co_return point;
 }
@@ -108,8 +113,10 @@ Task<HttpResponse> begin_backup(ApiCall& call) {
   const BackupPoint point = co_await (tag ? point_of_tag(call, *tag) : choose_backup_point(call));
   const std::string purges =
       fmt::format("{:016x}-{}", call.context.env.cluster_id(), view.layout().last_purge().value);
-  Listing backup(
-      call, {{"snapshot", point.snapshot.value}, {"purges", purges}, {"tag", tag.value_or("")}});
+  Listing backup(call, {{"snapshot", point.snapshot.value},
+                        {"purges", purges},
+                        {"tag", tag.value_or("")},
+                        {"left_out", point.left_out}});
   const LogReply reply =
       co_await store.log().query(encode(Question(AskLastChanges{})), call.deadline());
   const auto last_changes = decode<AskLastChanges::Answer>(reply.bytes);
