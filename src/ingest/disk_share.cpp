@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/protocol.h"
 #include "cluster/state/state.h"
 
 namespace chunkwise {
@@ -11,6 +12,7 @@ constexpr uint64_t kAllowedBytes = 1 << 20;
 constexpr Duration kAllowedTime = 10s;
 // A holder that hangs must not hold up writes that the others can take.
 constexpr Duration kPatience = 300ms;
+constexpr uint64_t kMostRoomBesideDrafts = uint64_t{1} << 30;
 
 // About half of what it takes once the log has it too (cluster/state/loads.cpp).
 uint64_t memory_of(const Segment& part) {
@@ -23,7 +25,7 @@ struct DiskShares::CheckShare {
   static constexpr std::string_view kMethod = "ingest.check_disk_share";
   using Reply = Empty;
 
-  std::string creator;
+  std::string creator;  // Empty for all the tables in drafts.
   bool only_deletes = false;
   bool is_page = false;
 
@@ -49,38 +51,60 @@ Task<> DiskShares::require(TableId table, const WriteBatch& batch, std::string w
                            bool is_page) {
   const Layout& layout = view_.layout();
   const TableInfo* info = layout.table(table);
-  if (info == nullptr || !layout.users().has_quota(writer) ||
-      !layout.users().has_quota(info->creator)) {
+  if (info == nullptr) co_return;
+  if (!layout.users().has_quota(writer) || !layout.users().has_quota(info->creator)) {
+    if (is_page && info->draft) co_await require_room_beside_drafts(bytes_by_holder(table, batch));
     co_return;
   }
   const auto rows = std::views::iota(size_t{0}, batch.size());
   const CheckShare check{
       info->creator, std::ranges::all_of(rows, [&](size_t row) { return batch.is_delete(row); }),
       is_page};
-  std::map<NodeId, uint64_t> rows_for;
-  for (size_t row = 0; row < batch.size();) {
-    const Range& range = layout.range_at(table, Key{Bytes(batch.key(row))});
-    const size_t end = range.keys.end ? batch.lower_bound(*range.keys.end) : batch.size();
-    for (const Holder& holder : range.holders) {
-      if (holder.node != view_.self()) rows_for[holder.node] += end - row;
-    }
-    row = end;
-  }
+  const std::map<NodeId, uint64_t> holders = bytes_by_holder(table, batch);
   co_await check_own_disk(check);
-  if (env_.now() - tidied_ > kAllowedTime) {
-    tidied_ = env_.now();
-    std::erase_if(allowances_, [&](const auto& entry) { return entry.second.until < tidied_; });
-  }
   std::vector<Task<>> checks;
-  checks.reserve(rows_for.size());
-  for (const uint64_t bytes = batch.byte_size(); const auto& [node, count] : rows_for) {
-    checks.push_back(check_holder(node, bytes * count / batch.size(), check));
+  for (const auto& [node, bytes] : holders) {
+    if (node != view_.self()) checks.push_back(check_holder(node, bytes, check));
   }
   co_await when_all(std::move(checks));
 }
 
+std::map<NodeId, uint64_t> DiskShares::bytes_by_holder(TableId table,
+                                                       const WriteBatch& batch) const {
+  std::map<NodeId, uint64_t> holders;
+  const uint64_t bytes = batch.byte_size();
+  for (size_t row = 0; row < batch.size();) {
+    const Range& range = view_.layout().range_at(table, Key{Bytes(batch.key(row))});
+    const size_t end = range.keys.end ? batch.lower_bound(*range.keys.end) : batch.size();
+    for (const Holder& holder : range.holders) {
+      holders[holder.node] += bytes * (end - row) / batch.size();
+    }
+    row = end;
+  }
+  return holders;
+}
+
+// One small disk among large ones stops nothing, as its ranges move.
+Task<> DiskShares::require_room_beside_drafts(std::map<NodeId, uint64_t> holders) {
+  // A node of 0.6 would take the question for one about the administrator's tables.
+  if (protocol_in_force() < kProtocolOf07)
+    std::erase_if(holders, [&](const auto& holder) { return holder.first != view_.self(); });
+  Completions<> checks;
+  for (const auto& [node, bytes] : holders) {
+    checks.add(node == view_.self() ? check_own_disk({}) : check_holder(node, bytes, {}));
+  }
+  for (size_t refusals = 0; checks.pending() > 0;) {
+    auto check = co_await checks.next();
+    if (!check.result && ++refusals == majority_of(holders.size())) check.result.take();
+  }
+}
+
 Task<> DiskShares::check_holder(NodeId node, uint64_t bytes, CheckShare check) {
   if (view_.layout().node(node) == nullptr || health_.state(node) >= PeerState::kSilent) co_return;
+  if (env_.now() - tidied_ > kAllowedTime) {
+    tidied_ = env_.now();
+    std::erase_if(allowances_, [&](const auto& entry) { return entry.second.until < tidied_; });
+  }
   const std::tuple key(node, check.creator, check.only_deletes, check.is_page);
   if (Allowance& left = allowances_[key]; bytes < left.bytes && env_.now() < left.until) {
     left.bytes -= bytes;
@@ -99,7 +123,8 @@ Task<> DiskShares::check_holder(NodeId node, uint64_t bytes, CheckShare check) {
 
 bool DiskShares::has_made(const std::string& creator, TableId table) const {
   const TableInfo* info = view_.layout().table(table);
-  return info != nullptr && info->creator == creator;
+  return info != nullptr &&
+         (creator.empty() ? static_cast<bool>(info->draft) : info->creator == creator);
 }
 
 // The log counts only open loads. The parts of a page that was refused or repeated also stay for a
@@ -150,6 +175,15 @@ Task<> DiskShares::check_own_disk(CheckShare check) {
   auto space = co_await within(100ms, attempt(env_.disk().space()));
   if (!space || !*space || (*space)->total_bytes == 0) co_return;
   const auto [free, total, kept] = **space;
+  if (creator.empty()) {
+    const uint64_t room = std::min(total / 16, kMostRoomBesideDrafts);
+    if (free >= kept + room || taken < room) co_return;
+    throw Error(
+        ErrorCode::kLimitExceeded,
+        "the tables that are being restored or loaded take {} MiB on {} so far, and more "
+        "would leave no room for writes to others; drop a table, or add nodes or larger disks",
+        taken >> 20, env_.address());
+  }
   // On a small disk, a flush and a merge would take the rest. Writes stop a little before deletes.
   const uint64_t needed = kept + store_.memory_bytes() + largest + (only_deletes ? 0 : total / 16);
   if (taken <= free * (only_deletes ? 3 : 1) && (needed <= free || taken < total / 4)) co_return;

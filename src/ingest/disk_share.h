@@ -1,6 +1,6 @@
-// Keeps a user who is no administrator from filling disks with tables of their own. Each node
-// judges its own disk, and the one that takes a write also asks those that hold its keys. For the
-// node's thread only.
+// Keeps a user who is no administrator from filling disks with tables of their own, and anybody
+// from doing so with a draft, which nobody sees. Each node judges its own disk, and the one that
+// takes a write also asks those that hold its keys. For the node's thread only.
 #pragma once
 
 #include "cluster/members/peer_health.h"
@@ -18,7 +18,8 @@ class DiskShares {
   // this node's disk counts, with kUnavailable. An administrator may always write, and deletes go
   // on for longer, though they too take room at first.
   // For a load's page, their parts must also leave room in those nodes' memory. It gets kOverloaded
-  // if a trim, or the end of another load, would make some.
+  // if a trim, or the end of another load, would make some. Anybody's page for a draft gets
+  // kLimitExceeded if most of its holders are nearly full.
   Task<> require(TableId table, const WriteBatch& batch, std::string writer, bool is_page = false);
 
  private:
@@ -29,6 +30,8 @@ class DiskShares {
     Time until;
   };
 
+  std::map<NodeId, uint64_t> bytes_by_holder(TableId table, const WriteBatch& batch) const;
+  Task<> require_room_beside_drafts(std::map<NodeId, uint64_t> holders);
   Task<> check_own_disk(CheckShare check);
   Task<> check_own_memory(std::string creator);
   bool has_made(const std::string& creator, TableId table) const;

@@ -96,6 +96,20 @@ def test_a_disk_that_loads_have_filled_counts_as_failing(cluster):
     wait_until(lambda: not any(failing()), what="sound disks")
 
 
+def test_a_restore_that_does_not_fit_is_refused_and_gives_its_room_back(start_cluster, tmp_path):
+    source = start_cluster(1, node_memory_bytes="256M")
+    table = source.connect().create_table("large", {"id": "int", "s": "bytes"}, "id")
+    write_megabytes(table, 70, timeout=60)
+    source.command("backup", tmp_path / "place")
+    with on_small_disks(start_cluster(3), tmp_path, "64m") as cluster:
+        kept = cluster.connect().create_table("kept", {"id": "int", "s": "bytes"}, "id")
+        assert (
+            "no room for writes"
+            in cluster.command("restore", tmp_path / "place", check=False).stderr
+        )
+        write_megabytes(kept, 5, timeout=60)
+
+
 def test_a_user_without_rights_cannot_fill_every_disk(cluster):
     db = cluster.connect()
     kept = db.create_table("kept", {"id": "int", "s": "bytes"}, "id")

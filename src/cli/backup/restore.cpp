@@ -175,10 +175,9 @@ class Restore {
       backup_ = repository_.read(entry);
       has_all_tables_ = entry.has_all_tables;
       draft_number_ = checksum(to_text(options.tables), checksum(entry.listing.name));
-      fmt::print("restoring backup {} of {}{}\n", entry.number, text_of(entry.time),
-                 !entry.tag.empty()     ? ", at the tag " + text_of(entry.tag)
-                 : entry.has_all_tables ? ""
-                                        : ", which has only some tables");
+      fmt::print("restoring backup {} of {}{}{}\n", entry.number, text_of(entry.time),
+                 entry.tag.empty() ? "" : ", at the tag " + text_of(entry.tag),
+                 entry.has_all_tables ? "" : ", which has only some tables");
     }
     choose_tables(backup_, options.tables);
     owners_ = choose_owners(backup_, options.owners);
@@ -206,7 +205,13 @@ class Restore {
       }
       return import_users();
     });
-    if (!users && users.error().code() == ErrorCode::kUnavailable && !is_format_1_) draft.keep();
+    if (!users) Interruption::check();
+    if (!users && users.error().code() == ErrorCode::kUnavailable && !is_format_1_) {
+      draft.keep();
+      fmt::print(stderr,
+                 "note: what was restored so far keeps its room on the disks for load_timeout. Run "
+                 "the command again to go on, or interrupt it then to free that room\n");
+    }
     const uint64_t added = users.take();
     if (!made.empty()) draft.publish();
     for (const auto& [name, table] : backup_.tables) {
