@@ -13,4 +13,4 @@ A merge keeps a version if the horizon, a later snapshot or a tag sees it. Copie
 - **A copy must not be read at a tag that its source had already forgotten.** The copier waits until its own layout is as new as the source's.
 - **Old versions used to mean that a rewrite was due.** Under a tag they never go, so a replica would be rewritten for ever. The manifest now records
   the horizon and the tags of the last bottom merge (`VersionSweep`). Another is due only when one of those changes.
-- **A tag's end goes by a time that most members have reached,** as an expiry does, so one wrong clock removes none.
+- **A tag's end goes by a time that most members have reached,** as an expiry does, so one wrong clock removes none. That was [not enough](bugs/loss-1930-a-tag-dated-by-a-slow-clock.md) for a clock that is slow when the tag is made.

@@ -153,16 +153,15 @@ Task<> Expirer::expire() {
   }
 }
 
-// They believe the time as rules do.
+// Clocks that were slow when a tag was made have put its end too early, and nothing tells their
+// correction from a time switched off. So a tag ages only by the time for which nodes have run.
 std::vector<AgeTag> Expirer::age_tags(const AgreedTime& agreed) {
   std::vector<AgeTag> commands;
-  for (auto& [name, known] : tags_) {
+  for (const auto& [name, known] : tags_) {
     const SnapshotTag* tag = view_.layout().tag(name);
     if (tag == nullptr) continue;
-    if (agreed.is_of_two_machines)
-      std::tie(known.time, known.at) = std::pair(agreed.time, env_.now());
     const int64_t now = std::min(agreed.time, known.by(env_.now()));
-    if (now >= tag->expires || (has_one_clock_ && now - tag->aged_to >= kNoteSeconds)) {
+    if (now >= tag->expires || now - tag->aged_to >= kNoteSeconds) {
       commands.push_back({name, known.rule_set, now});
     }
   }

@@ -1,8 +1,8 @@
 // Ends tags that have had their time, and carries out the tables' retention rules: the log's leader
 // commits an expiry for each now and then. This is the one place where the time of day decides
 // anything, and it deletes data, so it may be late but never early. It takes a time that most of
-// the log's members, and two machines, have reached. With one machine it goes by the time that has
-// passed since, and believes no jump. For the node's thread only.
+// the log's members, and two machines, have reached. With one machine, and for tags, it goes by the
+// time that has passed since, and believes no jump. For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"

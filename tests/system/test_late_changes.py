@@ -277,3 +277,22 @@ def test_nor_by_a_wrong_clock_where_containers_hide_their_machine(
         table.set_retention("at", timedelta(days=90))
         wait_until(lambda: len(list(table.scan())) < 2)
         assert table.get(now) is not None
+
+
+def test_a_tag_that_slow_clocks_have_dated_outlasts_their_correction(nodes, tmp_path):  # noqa: F811
+    build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
+    subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
+    for node in range(3):
+        nodes.start(node, range(3), f"--set=machine=m{node}", *["--found"] * (node == 0))
+    nodes.wait_for_voters(3)
+    with nodes.connect(0) as db:
+        db.create_table("t", {"n": "int"}, "n")
+        db.tag("lasting", keep=timedelta(days=1))
+    nodes.kill(0, 1, 2)
+    nodes.program = ["env", f"LD_PRELOAD={tmp_path / 'clock.so'}", *nodes.program]
+    for node in range(3):
+        nodes.start(node, range(3), f"--set=machine=m{node}")
+    with nodes.connect(0) as db:
+        db.tag("short", keep=timedelta(seconds=1))
+        wait_until(lambda: "short" not in [tag.name for tag in db.tags()])
+        assert [tag.name for tag in db.tags()] == ["lasting"]
