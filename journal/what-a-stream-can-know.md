@@ -84,3 +84,24 @@ Gaps that are in doubt are read by a third connection, which counts markers and 
 
 - A node takes 1.5 MiB for each stream that it reads, and 320 KiB more for each broker of its Kafka cluster. That may fill a quarter of `node_memory_bytes`, and further streams are refused. Those that exist stop only at half of it.
   A reader unpacks at least one of Kafka's batches from each of its brokers, whatever their size. A batch must arrive within a minute.
+
+## What was left after 0.6
+
+A listing of the known faults named two silent cases, and three ideas for them. Each idea was weighed by reading, and by finding two histories that look alike to the stream. None is sound, so both cases stay open, as loss-2220 and loss-2221, with tests that are expected to fail.
+
+**A `delete.retention.ms` that is lowered and raised unseen (loss-2220).** A hole where a tombstone was removed in that time, and a hole where an overwritten value was compacted, give the same answer to every request that Kafka has. Settings have no version or time of change.
+The expected failure and `test_gaps_are_harmless_unless_tombstones_can_have_gone` give the stream the same kind of log, and ask for opposite results.
+
+| idea | why not |
+|---|---|
+| stop at any hole after any break | the table above calls it sound, which was a wrong guess. A reader that is only behind looks every 5 s, and the setting can go down and up between two looks. It shortens the window, and makes each move of a partition in a first reading a stop |
+| stop at every hole past the first batch | sound, but no compacted topic could then be read without a `stream skip`, which accepts just the same risk |
+| compare the table's keys with the topic | a key that only the table has may have been deleted, or loaded, written by a client, taken from another topic, or expired in this one. Records do not say where they came from |
+
+**A new topic without an id, or a truncation (loss-2221).**
+
+| case | |
+|---|---|
+| the same key, value and timestamp at the anchor's offset | a longer anchor moves the case and keeps it, and compaction changes what lies before an anchor by right. Leaders' epochs would show a truncation, but Debian 12's librdkafka does not pass them on |
+| the stream had taken nothing. The idea was to stop such a partition | past offset 0 it already stops after a break. At offset 0 it reads the new topic whole, so the table is what a new stream would give. Stopping would halt each unused partition at each failover |
+| Kerberos | sound, and not built: it needs GSSAPI on our own link, and no test has a key server. `stream list` now says when a stream has no id |

@@ -21,3 +21,6 @@ A mark from 1980 on, such as `2000-01-01`, cannot be told from a time.
 `test_a_unit_that_would_expire_every_record_is_refused` had 0 for its old record, and now has a time 100 days ago.
 
 **Cost.** An expiry on a timestamp now reads the blocks whose statistics allow a time before 1980, which are none in an ordinary table.
+
+**Later marks, weighed again after 0.6.** A table whose `2000-01-01` is a mark and one whose `2000-01-01` is a date hold the same bytes, so every rule treats them alike. To show what the first expiry would delete, and ask, would ask of every
+rule that has anything to delete, and would miss a mark that is written later. To refuse a value that many records share would refuse every column of dates. The same holds for one machine whose clock shares its client's error: there is no third clock to ask.

@@ -77,6 +77,8 @@ void list_streams(const Target& target, bool as_json) {
   if (as_json) return fmt::print("{}\n", streams.dump(2));
   for (const Json& stream : streams) {
     print_stream(stream);
+    if (!stream.value("has_topic_id", true))
+      fmt::print("  no broker has told the topic's id, so it is known only by its records\n");
     print_rows(stream.at("partitions"), {"partition", "offset", "lag", "node"});
   }
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/protocol.h"
 
 namespace chunkwise {
 
@@ -65,6 +66,8 @@ struct StreamInfo {
   std::map<int32_t, CatchUp> caught_up;               // Of the partitions for which it is known.
   // The records past the offsets whose rejects are written. A user may have erased those since.
   std::map<int32_t, std::set<RecordFingerprint>> rejected;
+  // The partitions whose last record with a Kafka key had another key in its value.
+  std::set<int32_t> keyed_otherwise;
 
   // A partition that the topic gains is read from its very first record.
   int64_t offset_of(int32_t partition) const {
@@ -79,6 +82,7 @@ struct StreamInfo {
     archive(id, table, rejects, source, ignored, offsets, last_records);
     if (archive.format() > 3) archive(version, caught_up);
     if (archive.format() > 4) archive(rejected);
+    if (archive.format() >= format_of_protocol(kProtocolOf07)) archive(keyed_otherwise);
   }
 };
 
@@ -89,12 +93,14 @@ struct OffsetStep {
   std::optional<RecordFingerprint> last_record;  // With none, the earlier one stands.
   std::optional<CatchUp> caught_up;              // Likewise.
   std::set<RecordFingerprint> rejected;          // From `to` on.
+  std::optional<bool> is_keyed_otherwise;        // With none, it stays as it was.
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, from, to, last_record);
     if (archive.format() > 3) archive(caught_up);
     if (archive.format() > 4) archive(rejected);
+    if (archive.format() >= format_of_protocol(kProtocolOf07)) archive(is_keyed_otherwise);
   }
 };
 

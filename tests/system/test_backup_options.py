@@ -1,4 +1,4 @@
-"""Restoring beside a live table, backups at a tag and with a key, and old files that have decayed."""
+"""Restoring beside a live table, backups at a tag and with a key, and files that decay."""
 
 import contextlib
 import json

@@ -17,6 +17,7 @@ def test_the_unit_sets_nothing_twice_and_never_gives_up():
     unit = configparser.ConfigParser(strict=True)
     unit.read_string((Path(__file__).parents[2] / "packaging/chunkwise.service").read_text())
     assert unit["Unit"]["StartLimitIntervalSec"] == "0"
+    assert unit["Service"]["RestartForceExitStatus"] == "SIGHUP"
     assert unit["Service"]["LimitNICE"] == "-10"
     assert unit["Service"]["ExecStart"].startswith("/usr/bin/chunkwise machine ")
 

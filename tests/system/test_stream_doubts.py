@@ -3,10 +3,12 @@
 import contextlib
 import http.client
 import json
+import socket
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from local_cluster import wait_until
@@ -213,6 +215,26 @@ def test_a_restored_table_is_not_read_into_from_past_its_offsets(stream, broker,
     assert "ended at offset 1 of partition 0" in stream.add(broker, check=False)
 
 
+def test_nor_is_a_table_that_was_restored_from_a_tag(stream, broker, tmp_path):
+    broker.partitions = [log := log_of(*records(0))]
+    catch_up(stream, broker)
+    stream.cluster.command("tag", "q4")
+    stream.cluster.command("backup", tmp_path, "--tag=q4")
+    stream.cluster.connect().drop_table("t")
+    stream.cluster.command("restore", tmp_path)
+    log.append(*records(1, 2))
+    log.start = 2
+    assert "accept that with --from 0:2" in stream.add(broker, check=False)
+    catch_up(stream, broker, "--from=0:2")
+
+
+def test_no_gap_stops_a_topic_that_keeps_its_tombstones_for_ever(stream, broker):
+    broker.settings, broker.partitions = compacted(-1), [log := log_of({"n": 0})]
+    catch_up(stream, broker)
+    log.append(..., {"n": 2})
+    assert stream.stop_before(3) is None
+
+
 def test_a_table_with_records_passes_new_gaps_once_it_has_caught_up(stream, broker):
     broker.settings, broker.partitions = compacted(10**8), [log := log_of({"n": 0})]
     stream.table.write(records(7))
@@ -393,6 +415,63 @@ def test_a_new_topic_with_the_same_last_record_is_noticed_by_its_id(stream, brok
     with nodes_down(stream):
         broker.topic_id = OLD_ID
     assert "another id" in stream.stop_of(0)
+
+
+def test_the_id_is_checked_after_the_streams_first_broker_has_left(stream, broker):
+    broker.topic_id, broker.partitions = OLD_ID, [log_of(*records(0, 1))]
+    broker.add_broker()
+    first = broker.listeners.pop()  # The cluster does not name it.
+    connections = []
+    first.verify_request = lambda request, _: not connections.append(request)
+    catch_up(
+        stream,
+        SimpleNamespace(address="%s:%d" % first.server_address, partitions=broker.partitions),
+    )
+    first.shutdown()
+    first.server_close()
+    for connection in connections:
+        with contextlib.suppress(OSError):
+            connection.shutdown(socket.SHUT_RDWR)
+    broker.topic_id = NEW_ID
+    assert "another id" in stream.stop_of(0)
+
+
+def test_a_stream_that_has_an_id_waits_for_one(stream, broker):
+    def is_said_to_lack_one():
+        return "only by its records" in stream.cluster.command("stream", "list").stdout
+
+    broker.topic_id, broker.partitions = OLD_ID, [log := log_of(*records(0))]
+    catch_up(stream, broker)
+    for end in 2, 3:
+        with nodes_down(stream):
+            broker.topic_id = None
+            log.append(*records(end))
+        assert "no broker tells the topic's id" in str(stream.stop_before(end))
+        assert not is_said_to_lack_one()
+        if end == 2:
+            broker.topic_id = OLD_ID
+        else:
+            stream.command("skip", "--partition=0", "--offset=2")
+        stream.reach(end)
+    assert is_said_to_lack_one()
+
+
+@pytest.mark.known_issue("loss-2220")
+def test_a_retention_that_was_lowered_between_two_looks_hides_no_delete(stream, broker):
+    broker.settings, broker.partitions = compacted(10**8), [log := log_of(*records(0))]
+    catch_up(stream, broker)
+    with nodes_down(stream):
+        log.append(..., *records(1))  # The tombstone of 0 was there.
+    assert stream.stop_before(3) or stream.numbers() == [1]
+
+
+@pytest.mark.known_issue("loss-2221")
+def test_a_new_topic_with_the_same_last_record_is_noticed_without_ids(stream, broker):
+    broker.partitions = [log_of(*records(0, 1))]
+    catch_up(stream, broker)
+    with nodes_down(stream):
+        broker.partitions = [log_of(*records(5, 1, 2))]
+    assert stream.stop_before(3) or 5 in stream.numbers()
 
 
 # It is a second ahead for each byte of the file LEAD.

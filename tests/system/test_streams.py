@@ -141,6 +141,14 @@ def test_bare_text_is_a_key_whatever_follows_its_first_byte(stream, table, mock)
     assert stream.numbers() == ["a"]
 
 
+def test_a_framed_key_is_no_bare_text(stream, table, mock):
+    stream.table, brokers = table({"n": "str"}, "n"), mock(1)
+    stream.table.write(records("ann"))
+    brokers.send(0, None, key=b"\0\0\0\0\7\6ann")
+    stream.add(brokers)
+    assert "schema registry" in str(stream.stop_before(1))
+
+
 def test_a_bad_record_stops_only_its_partition_until_it_is_dealt_with(shared_cluster, stream, mock):
     brokers = mock(2)
     brokers.send(0, {"n": 0}, b"{oops", {"n": 2}, {"n": 4, "new": 1}, {"n": 6})

@@ -71,6 +71,7 @@ void Streams::change(const StreamInfo& settings, Epoch epoch) {
   stream.offsets = std::move(before.offsets);
   stream.last_records = std::move(before.last_records);
   stream.caught_up = std::move(before.caught_up);
+  stream.keyed_otherwise = std::move(before.keyed_otherwise);
   if (stream.rejects == before.rejects) stream.rejected = std::move(before.rejected);
 }
 
@@ -105,6 +106,8 @@ void Streams::advance(const AdvanceStream& advance) {
     stream.offsets[step.partition] = step.to;
     if (step.last_record) stream.last_records[step.partition] = *step.last_record;
     if (step.caught_up) stream.caught_up[step.partition] = *step.caught_up;
+    if (step.is_keyed_otherwise == true) stream.keyed_otherwise.insert(step.partition);
+    if (step.is_keyed_otherwise == false) stream.keyed_otherwise.erase(step.partition);
     std::set<RecordFingerprint>& rejected = stream.rejected[step.partition];
     rejected.erase(rejected.begin(), rejected.lower_bound({step.to}));
     rejected.insert(step.rejected.begin(), step.rejected.end());

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include "cluster/state/state.h"
@@ -80,6 +81,9 @@ Json describe_stream(const ApiCall& call, const StreamInfo& stream, PartitionRep
       {"rejects", rejects != nullptr && call.may_read(rejects->id) ? Json(rejects->name) : Json()},
       {"ignore", stream.ignored},
       {"lag", lag},
+      {"has_topic_id",
+       std::ranges::any_of(stream.caught_up,
+                           [](const auto& each) { return !each.second.topic_id.empty(); })},
       {"partitions", partitions}};
 }
 
@@ -249,6 +253,24 @@ std::map<int32_t, int64_t> first_offsets(const std::string& from, bool has_recor
   return offsets;
 }
 
+// The log checks a start against the end of the table's last stream from the topic, if it has that.
+// Otherwise the records may be of any offsets, as in a copy or a restored tag.
+Task<> require_known_start(const ApiCall& call, const StreamInfo& stream) {
+  if (std::ranges::all_of(stream.offsets, [](const auto& start) { return start.second == 0; }))
+    co_return;
+  const LogReply reply = co_await call.context.store.log().query(
+      encode(Question(AskStreamsAndEnds{})), call.deadline());
+  const auto streams = decode<Streams>(reply.bytes);
+  for (const StreamEnd& end : streams.ended()) {
+    if (end.table == stream.table && end.topic == stream.source.topic) co_return;
+  }
+  throw Error(ErrorCode::kInvalidInput,
+              "'{}' has records, nothing tells how far they go in the topic, and the brokers no "
+              "longer have its start, so the table may lack records and deletes. Read the topic "
+              "into an empty table, or accept that with --from {}",
+              call.subject, absl::StrJoin(stream.offsets, ",", absl::PairFormatter(":")));
+}
+
 // Commits the command that `plan` gives, once, if the user is still an administrator.
 Task<HttpResponse> change_streams(ApiCall& call, std::function<Task<Command>()> plan) {
   co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
@@ -328,12 +350,14 @@ Task<HttpResponse> add_stream(ApiCall& call) {
       stream.caught_up[partition] = start.caught_up();
     }
     co_await require_place(call, stream, survey.shape);
+    const bool must_go_on = may_need_deletes && from == "earliest";
+    if (must_go_on) co_await require_known_start(call, stream);
     stream.rejects = co_await find_rejects(call, stream, body.text("rejects", ""));
     // That may have taken minutes, and the stream answers for its topic only from now on.
     for (auto& [partition, start] : stream.caught_up) {
       start.vouched = calendar_now();
     }
-    co_return AddStream{stream, /*must_go_on=*/may_need_deletes && from == "earliest"};
+    co_return AddStream{stream, must_go_on};
   });
 }
 

@@ -30,6 +30,7 @@ TombstoneSettings TombstoneSettings::of(std::map<std::string, std::string> told)
     return {calendar_now(), kNotCompacted};
   int64_t retention = 0;
   if (!absl::SimpleAtoi(told["delete.retention.ms"], &retention)) return {calendar_now()};
+  if (retention < 0) retention = kNotCompacted;  // For ever.
   return {calendar_now(), std::min(retention, kNotCompacted - 1)};
 }
 

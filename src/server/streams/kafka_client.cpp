@@ -32,6 +32,10 @@ constexpr const char* kShortLog =
 constexpr const char* kOtherCluster =
     "the brokers are of another Kafka cluster than the stream's offsets; to move there, remove the "
     "stream, and add it again with --from";
+constexpr const char* kNoTopicId =
+    "no broker tells the topic's id any more, so a topic that was made anew could pass for it. It "
+    "goes on by itself once one does. If they no longer can, as with Kerberos or Kafka before 2.8, "
+    "`stream skip` at the stream's offset goes on without that check, and leaves out nothing";
 
 std::optional<Bytes> copy_of(const void* bytes, size_t size) {
   if (bytes == nullptr) return std::nullopt;
@@ -197,9 +201,14 @@ struct KafkaClient::Impl {
   }
 
   // The id must be from after the fetch, wherever no anchor shows which log that came from.
-  std::string topic_id_for(Result<KafkaVerifier::Verdict>& verdict, Time fetched) {
+  std::string topic_id_for(int32_t partition, Result<KafkaVerifier::Verdict>& verdict,
+                           Time fetched) {
     if (!verdict) return "";
-    return watch->id_since(verdict->is_emptied ? fetched : connected);
+    std::string id = watch->id_since(verdict->is_emptied ? fetched : connected);
+    // The brokers may have been away when they were last asked.
+    const bool asks_again =
+        id.empty() && !cursors.at(partition).backlog.caught_up().topic_id.empty();
+    return asks_again ? watch->id_since(fetched, /*insists=*/true) : id;
   }
 
   std::optional<KafkaEvent> objection_to(int32_t partition, const KafkaVerifier::Claim& claim,
@@ -213,10 +222,11 @@ struct KafkaClient::Impl {
     std::optional<RecordFingerprint> unknown = verdict->unknown_record;
     const Cursor& cursor = cursors.at(partition);
     const std::string& own_id = cursor.backlog.caught_up().topic_id;
-    const bool has_ids = !topic_id.empty() && !own_id.empty();
+    const bool has_ids = !own_id.empty();
     if (has_ids && topic_id != own_id) {
       return KafkaEvent{.kind = kOtherTopic,
                         .partition = partition,
+                        .value = topic_id.empty() ? std::optional<Bytes>(kNoTopicId) : std::nullopt,
                         .fingerprint = claim.anchor.value_or(nothing_before(from))};
     }
     const bool may_be_new = verdict->has_no_past ||
@@ -303,7 +313,7 @@ struct KafkaClient::Impl {
         put_back(partition, claim, events);
         continue;
       }
-      const std::string topic_id = topic_id_for(verdict, began);
+      const std::string topic_id = topic_id_for(partition, verdict, began);
       if (const auto objection = objection_to(partition, claim, verdict, topic_id)) {
         object(*objection);
         reading.lacks_broker |= !verdict && verdict.error().code() == ErrorCode::kUnreachable;
@@ -352,6 +362,7 @@ TopicShape KafkaClient::shape() {
 
 void KafkaClient::tend_watch(const TopicShape& shape) {
   TopicWatch& watch = *impl_->watch;
+  watch.note_brokers(shape.addresses);
   int32_t& partition = impl_->watched_partition;
   if (!capture([&] { watch.look_at_settings(impl_->consumer, partition, kWatchInterval); }))
     partition = (partition + 1) % std::max(1, shape.partitions);

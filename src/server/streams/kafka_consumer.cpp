@@ -179,7 +179,13 @@ KafkaConsumer::Owned<const rd_kafka_metadata_t> KafkaConsumer::metadata() {
 
 TopicShape KafkaConsumer::shape() {
   const auto known = metadata();
-  return {known->topics->partition_cnt, known->broker_cnt};
+  TopicShape shape{known->topics->partition_cnt, known->broker_cnt};
+  for (const rd_kafka_metadata_broker_t& broker : std::span(known->brokers, known->broker_cnt)) {
+    const std::string host = broker.host;
+    const bool is_ipv6 = host.find(':') != std::string::npos && !host.starts_with('[');
+    shape.addresses.push_back(fmt::format("{}:{}", is_ipv6 ? "[" + host + "]" : host, broker.port));
+  }
+  return shape;
 }
 
 // rd_kafka_query_watermark_offsets sends the same requests, but ignores its timeout before 2.3.

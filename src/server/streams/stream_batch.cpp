@@ -45,6 +45,15 @@ std::string old_gap_reason(int64_t offset, const KafkaEvent& gap) {
       offset, gap.next - 1, gap.value.value_or(""));
 }
 
+std::string other_keys_reason(int64_t offset) {
+  return fmt::format(
+      "the tombstone at offset {} may delete nothing, or the wrong record, since the Kafka key of "
+      "the "
+      "record before it is not the table's key. Delete its record yourself, and have the producer "
+      "send the table's key columns as the Kafka key",
+      offset);
+}
+
 // Throws kInvalidInput, after which it is of no more use.
 class OperationsBuilder {
  public:
@@ -64,6 +73,12 @@ class OperationsBuilder {
   }
 
   WriteBatch finish() { return WriteBatch::make(rules_.schema, builder_.take(), deletes_); }
+
+  Key first_key() const {
+    Key key;
+    append_key(key.bytes, rules_.schema, builder_.records().view(rules_.schema), 0);
+    return key;
+  }
 
  private:
   Row without_ignored(Row row) {
@@ -86,6 +101,12 @@ class OperationsBuilder {
     const RowSink add = std::bind_front(&OperationsBuilder::add_key_values, this);
     if (first == '[') return reader_.read(fmt::format("[{}]", *key), add);
     if (first == '"') return reader_.read(fmt::format("[[{}]]", *key), add);
+    if (key->starts_with('\0')) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "its key begins with a zero byte, as those of a schema registry do; a tombstone's "
+          "key must be JSON or plain text");
+    }
     const Cell bare{{}, is_str ? Cell::Kind::kString : Cell::Kind::kBare, *key};
     add({&bare, 1});
   }
@@ -136,6 +157,7 @@ class BatchMaker {
       if (const KafkaEvent* last = last_taken_[partition]) {
         batch_.steps.back().last_record = last->fingerprint;
       }
+      batch_.steps.back().is_keyed_otherwise = is_keyed_otherwise(partition);
       batch_.sound.insert(partition);
     }
     return {std::move(batch_), taken};
@@ -155,7 +177,7 @@ class BatchMaker {
       return;
     }
     if (event.kind == kOtherTopic) {
-      batch_.stops[event.partition] = {.reason = kOtherTopicReason,
+      batch_.stops[event.partition] = {.reason = event.value.value_or(kOtherTopicReason),
                                        .offset = position,
                                        .skip_to = position,
                                        .skipped = event.fingerprint,
@@ -183,11 +205,32 @@ class BatchMaker {
         return reject(event, fmt::format("the record at offset {} is bad: {}", position,
                                          tried.error().what()));
       }
+      // A key that names its columns cannot be misread.
+      if (!event.value && event.key && first_of(*event.key) != '{' &&
+          is_keyed_otherwise(event.partition))
+        return reject(event, other_keys_reason(position));
       operations_.add(event);
+      if (event.value && event.key && !event.key->empty()) last_keyed_[event.partition] = &event;
       ++batch_.count;
       last_taken_[event.partition] = &event;
     }
     position = event.next;
+  }
+
+  // Whether a tombstone with the Kafka key of the last record that had one would miss that record.
+  bool is_keyed_otherwise(int32_t partition) {
+    if (const KafkaEvent* record = std::exchange(last_keyed_[partition], nullptr)) {
+      const auto key_of = [&](const KafkaEvent& event) {
+        OperationsBuilder alone(rules_, reader_);
+        alone.add(event);
+        return alone.first_key();
+      };
+      Result<bool> is_hit =
+          capture([&] { return key_of({.key = record->key}) == key_of(*record); });
+      keyed_otherwise_.insert(partition);
+      if (is_hit && *is_hit) keyed_otherwise_.erase(partition);
+    }
+    return keyed_otherwise_.contains(partition);
   }
 
   Result<> try_alone(const KafkaEvent& event) {
@@ -235,6 +278,9 @@ class BatchMaker {
   const std::map<int32_t, int64_t>& before_;
   std::map<int32_t, int64_t> positions_;
   std::map<int32_t, const KafkaEvent*> last_taken_;
+  std::map<int32_t, const KafkaEvent*>
+      last_keyed_;  // Where `keyed_otherwise_` does not yet count it.
+  std::set<int32_t> keyed_otherwise_ = rules_.keyed_otherwise;
   std::map<int32_t, std::optional<CatchUp>> caught_up_;
   bool tries_each_;
   JsonRowReader reader_;
@@ -263,7 +309,7 @@ std::string rewound_reason() {
          "with --from";
 }
 
-StreamBatch make_stream_batch(const StreamRules& rules, KafkaReading& reading,
+StreamBatch make_stream_batch(StreamRules& rules, KafkaReading& reading,
                               std::map<int32_t, int64_t>& positions) {
   std::vector<KafkaEvent>& events = reading.events;
   auto quick = capture([&] { return BatchMaker(rules, positions, false).make(events); });
@@ -274,6 +320,8 @@ StreamBatch make_stream_batch(const StreamRules& rules, KafkaReading& reading,
   batch.may_be_passing_over = reading.may_be_passing_over;
   for (const OffsetStep& step : batch.steps) {
     positions[step.partition] = step.to;
+    if (step.is_keyed_otherwise == true) rules.keyed_otherwise.insert(step.partition);
+    if (step.is_keyed_otherwise == false) rules.keyed_otherwise.erase(step.partition);
   }
   std::erase_if(positions, [&](const auto& each) { return batch.stops.contains(each.first); });
   return std::move(batch);

@@ -17,6 +17,7 @@ struct StreamRules {
   bool has_rejects = false;
   size_t most_record_bytes = 0;
   std::map<int32_t, std::set<RecordFingerprint>> rejected;  // As in StreamInfo.
+  std::set<int32_t> keyed_otherwise;                        // Likewise, as of the last batch.
 };
 
 struct StreamBatch {
@@ -36,9 +37,10 @@ struct StreamBatch {
 Schema rejects_schema();
 std::string rewound_reason();
 
-// Moves `positions` on, and takes the partitions that stop out of it. Events of partitions that it
-// lacks do not count. If they have many rejects, it leaves the later events in `reading`.
-StreamBatch make_stream_batch(const StreamRules& rules, KafkaReading& reading,
+// Moves `positions` and `rules` on, and takes the partitions that stop out of the former. Events of
+// partitions that it lacks do not count. If they have many rejects, it leaves the later events in
+// `reading`.
+StreamBatch make_stream_batch(StreamRules& rules, KafkaReading& reading,
                               std::map<int32_t, int64_t>& positions);
 
 }  // namespace chunkwise

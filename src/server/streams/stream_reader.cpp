@@ -178,7 +178,8 @@ Task<> StreamReader::read_until_outdated() {
                           stream.ignored,
                           static_cast<bool>(stream.rejects),
                           std::min(memory / 64, kMaxWriteBytes / 2),
-                          std::exchange(stream.rejected, {})};
+                          std::exchange(stream.rejected, {}),
+                          stream.keyed_otherwise};
   const std::map<int32_t, PartitionSighting> sightings = sightings_;
   lacks_broker_ = false;
   Result<std::shared_ptr<Connection>> opened =

@@ -24,7 +24,8 @@ using ChooseOffsets = std::function<std::map<int32_t, int64_t>(const OffsetSpans
 
 struct TopicShape {
   int32_t partitions = 0;
-  int32_t brokers = 0;  // Of its whole cluster.
+  int32_t brokers = 0;                 // Of its whole cluster.
+  std::vector<std::string> addresses;  // Of those.
 };
 
 struct TopicSurvey {

@@ -41,7 +41,7 @@ std::string read_topic_id(BrokerLink& link, const std::string& topic) {
 
 }  // namespace
 
-std::string TopicWatch::id_since(Time time) {
+std::string TopicWatch::id_since(Time time, bool insists) {
   const auto known = [&] {
     const std::lock_guard lock(mutex_);
     return id_asked_ >= time ? std::optional(id_) : std::nullopt;
@@ -50,23 +50,32 @@ std::string TopicWatch::id_since(Time time) {
   const std::lock_guard asking(link_mutex_);
   if (auto id = known()) return *id;
   const Time began = Clock::now();
+  if (insists) unserved_until_ = Time::min();
   const std::string id = ask_id();
   const std::lock_guard lock(mutex_);
   id_asked_ = began;
   return id_ = id;
 }
 
-// Over the link that it has, and then from each of the stream's brokers in turn.
+void TopicWatch::note_brokers(std::vector<std::string> addresses) {
+  const std::lock_guard lock(mutex_);
+  brokers_ = std::move(addresses);
+}
+
+// Over the link that it has, and then from each broker in turn.
 std::string TopicWatch::ask_id() {
   if (!BrokerLink::can_log_in(source_) || Clock::now() < unserved_until_) return "";
-  const std::vector<std::string> brokers =
+  std::vector<std::string> brokers =
       absl::StrSplit(source_.brokers, absl::ByAnyChar(", "), absl::SkipEmpty());
+  for (const std::lock_guard lock(mutex_); const std::string& address : brokers_) {
+    if (std::ranges::count(brokers, address) == 0) brokers.push_back(address);
+  }
+  size_t too_old = 0;
   const auto ask = [&] {
     if (!link_) {
       link_.emplace(source_, brokers[next_broker_++ % brokers.size()]);
       if (!link_->serves(BrokerLink::Request::kMetadata, kFirstMetadataWithIds)) {
-        link_.reset();
-        unserved_until_ = Clock::now() + kUnservedLife;
+        ++too_old;
         return std::string();
       }
       link_->log_in();
@@ -74,9 +83,10 @@ std::string TopicWatch::ask_id() {
     return read_topic_id(*link_, source_.topic);
   };
   for (size_t tries = brokers.size() + link_.has_value(); tries > 0; --tries) {
-    if (Result<std::string> id = capture(ask)) return id.take();
+    if (Result<std::string> id = capture(ask); id && !id->empty()) return id.take();
     link_.reset();
   }
+  if (too_old > 0) unserved_until_ = Clock::now() + kUnservedLife;
   return "";
 }
 

@@ -19,8 +19,11 @@ class TopicWatch {
   const KafkaSource& source() const { return source_; }
 
   // Kafka gives each topic a new one, from 2.8 on. Empty if the brokers do not tell it. It blocks
-  // to ask them, unless that has been done since `time`.
-  std::string id_since(Time time);
+  // to ask them, unless that has been done since `time`. Brokers that were too old are left
+  // alone for a while, unless it `insists`.
+  std::string id_since(Time time, bool insists = false);
+  // Those that the cluster has now. The stream's own addresses may all have been retired.
+  void note_brokers(std::vector<std::string> addresses);
 
   // It blocks to ask the partition's leader, unless the last answer is younger than `age`. Throws
   // kUnavailable.
@@ -39,6 +42,7 @@ class TopicWatch {
   Time unserved_until_ = Time::min();
 
   mutable std::mutex mutex_;
+  std::vector<std::string> brokers_;
   std::string id_;
   Time id_asked_ = Time::min();
   std::deque<std::pair<Time, TombstoneSettings>> settings_;
