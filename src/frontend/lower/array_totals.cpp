@@ -62,6 +62,7 @@ class TotalWriter {
         short_.insert(step.result);
       }
       if (may_be_caught) caught_.insert(&step);
+      rest_of_block_[&step] = {&step, block.data() + block.size()};
       for (const Register argument : step.arguments) {
         users_[argument].push_back(&step);
       }
@@ -80,6 +81,7 @@ class TotalWriter {
     const std::vector<const Instruction*>& users = users_[part.result];
     if (users.empty() || users[0]->arguments[0] != part.result) return false;
     const Instruction& next = *users[0];
+    if (!indexes.empty() && !is_followed_at_once(part, next)) return false;
     if (next.op == Op::kGetItem) {
       const Instruction* const key = definitions_[next.arguments[1]];
       const bool is_tuple = key != nullptr && key->op == Op::kMakeTuple && key + 1 == &next;
@@ -91,6 +93,23 @@ class TotalWriter {
                           : is_addition(part, next, indexes);
     return adds && std::ranges::all_of(users, [&](auto* user) { return dropped_.contains(user); });
   }
+
+  // An item is read only when it is added to. So nothing may come between that would hide the
+  // read's error, or change the item.
+  bool is_followed_at_once(const Instruction& read, const Instruction& user) const {
+    const std::span<const Instruction> rest = rest_of_block_.at(&read);
+    const auto place =
+        std::ranges::find(rest, &user, [](const Instruction& step) { return &step; });
+    return place != rest.end() && std::all_of(rest.begin(), place, [&](const Instruction& between) {
+             bool is_apart = exits_of(between).empty();
+             for_each_within(between, [&](const Instruction& step) {
+               is_apart &= step.op != Op::kInPlace || !may_be_array(step.arguments[0]);
+             });
+             return is_apart;
+           });
+  }
+
+  bool may_be_array(Register value) const { return (types_[value].kinds & kBuilt) != 0; }
 
   bool is_addition(const Instruction& part, const Instruction& sum,
                    const std::vector<Register>& indexes) {
@@ -174,6 +193,7 @@ class TotalWriter {
   uint32_t labels_ = labels_in(body_);
   std::map<Register, std::vector<const Instruction*>> users_;
   IndexSet short_;  // Literals and fields.
+  std::map<const Instruction*, std::span<const Instruction>> rest_of_block_;
   std::set<const Instruction*> caught_;
   std::set<const Instruction*> dropped_;
   std::map<const Instruction*, std::vector<Register>> additions_;  // Their indexes.

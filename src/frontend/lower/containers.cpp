@@ -96,7 +96,8 @@ class CopyUses {
         }
       });
     }
-    return allowed;
+    return allowed && std::ranges::none_of(survey_.inference.reach,
+                                           [&](const IndexSet& kept) { return has_view_in(kept); });
   }
 
   bool is_changed() const { return survey_.inference.mutated.intersects(own_); }
@@ -129,6 +130,14 @@ class CopyUses {
   }
 
  private:
+  // One that outlived the pass would go on showing the copy.
+  bool has_view_in(const IndexSet& objects) const {
+    const Heap& heap = survey_.inference.heap;
+    return std::ranges::any_of(objects, [&](uint32_t id) {
+      return heap[id].kind == kIterator && heap.reach({0, {id}}).intersects(own_);
+    });
+  }
+
   // Whether a row may be got out of one of these, as out of a pair that zip gives.
   bool holds_copy(IndexSet holders) const {
     const Heap& heap = survey_.inference.heap;

@@ -85,9 +85,12 @@ void Lowerer::check_caches() {
     const analysis::Abstract value = survey.registers_of(key.function).at(key.value);
     CacheUse& use = uses[key.cache.ptr()];
     if (key.position == SIZE_MAX) {
-      // Every caller gets the same object. Of the library's, pieces change only arrays.
+      // Every caller gets the same object. Of the library's, pieces change only arrays, and a match
+      // equals only itself.
       const analysis::Abstract all = heap.everything_in(value);
-      const Kinds allowed = kFixed | (survey.inference.has_arrays ? 0 : kOfLibrary);
+      const Kinds refused =
+          survey.inference.has_arrays ? kOfLibrary : survey.inference.compared & analysis::kForeign;
+      const Kinds allowed = kFixed | (kOfLibrary & ~refused);
       if ((all.kinds & ~allowed) != 0 || !std::ranges::all_of(all.objects, is_fixed))
         keep(key.cache.ptr());
       use.gives_library_objects |= (all.kinds & kOfLibrary) != 0;

@@ -168,6 +168,7 @@ Operand Lowerer::key_function(const Node& node) {
   if (node.kind != Syntax::kAttribute || node.word("attr") != "get") return expression(node);
   const Operand receiver = expression(node.at("value"));
   if (receiver.form != Form::kRegister) return attribute(receiver, "get", &node);
+  require_method(receiver, node);  // There may be no item to call it for.
   const FunctionIndex index = reserve_function({});
   define_function(index, "get", 1, 1, [&](std::vector<Operand> values) {
     const auto typed = [&](const Operand& object) {

@@ -371,7 +371,10 @@ Operand Lowerer::print(const Arguments& arguments) {
                                             {"end", Operand::constant(py::str("\n"))}};
   for (size_t i = 0; i < arguments.names.size(); ++i) {
     const Operand& value = arguments.values[i];
-    if (arguments.names[i] == "flush") continue;
+    if (arguments.names[i] == "flush") {
+      if (value.form != Form::kConstant) call_helper("require_scalar", {value});
+      continue;
+    }
     if (arguments.names[i] == "file" && value.form == Form::kLive) {
       file = value.object;
       continue;

@@ -58,11 +58,17 @@ bool extends_only_object(py::handle type) {
 
 }  // namespace
 
-// One side's method. If it declines, only an equality with None is settled here.
-Operand Lowerer::ask_operand(const Operand& method, const Operand& self, const Operand& other) {
+// One side's method. If it declines, only an equality with None is
+// settled here: `if_none` is its result.
+Operand Lowerer::ask_operand(const Operand& method, const Operand& self, const Operand& other,
+                             std::optional<bool> if_none) {
   const Scoped operating(operating_, true);
-  const Node& node = *definition(method);
-  if (!mentions(node, "NotImplemented")) return call_function(method, {{self, other}});
+  if (!mentions(*definition(method), "NotImplemented")) {
+    Operand result = call_function(method, {{self, other}});
+    // Another method has declined for it.
+    if (result.object.ptr() != Py_NotImplemented) return result;
+    return out_->stop(""), Operand::none();
+  }
   const Register result = out_->new_register();
   const Label done = out_->new_label();
   const Label declined = out_->new_label();
@@ -72,14 +78,9 @@ Operand Lowerer::ask_operand(const Operand& method, const Operand& self, const O
                  reg(call_function(method, {{self, other}}, out_->exit(Op::kLeave, declined))));
       out_->jump(out_->exit(Op::kLeave, done));
     });
-    const auto is_named = [&](const char* name) {
-      const auto member = find_member(class_of(self), name);
-      return member && member->value.is(method.object);
-    };
-    if (is_named("__eq__") == is_named("__ne__") || is_named("__le__") || is_named("__ge__"))
-      return out_->stop("");
+    if (!if_none) return out_->stop("");
     require(compare("is", other, Operand::none()), {Op::kStop});
-    out_->move(result, out_->constant(Value::boolean(is_named("__ne__"))));
+    out_->move(result, out_->constant(Value::boolean(*if_none)));
   });
   return Operand::in(result);
 }
@@ -92,18 +93,23 @@ Operand Lowerer::operate(Op op, const std::string& symbol, const Operand& left,
   if (!methods || function_ != program_.body) return plain(left, right);
 
   // Asks `self` by `name`. Without a `__ne__`, `!=` is the opposite of `__eq__`.
-  using Answer = std::function<Operand(const Operand& method, const Operand& self)>;
+  using Answer = std::function<Operand(const Operand& method, const Operand& self,
+                                       std::optional<bool> if_none)>;
   const auto ask = [&](const Operand& self, const std::string& name, const Usable& usable,
                        const Answer& answer, const Typed& otherwise) {
     const auto checked = [&](py::handle type) { return usable(type) && declines_openly(source_); };
-    return with_method(self, name, checked, answer, [&](const Operand& rest) {
+    const auto directly = [&](const Operand& method, const Operand& object) {
+      const bool equates = name == "__eq__" || name == "__ne__";
+      return answer(method, object, equates ? std::optional(name == "__ne__") : std::nullopt);
+    };
+    return with_method(self, name, checked, directly, [&](const Operand& rest) {
       if (name != "__ne__") return otherwise(rest);
       const auto negates = [&](py::handle type) {
         return extends_only_object(type) && !is_job_class(find_member(type, name)->owner) &&
                checked(type);
       };
       const auto negated = [&](const Operand& method, const Operand& object) {
-        const Operand equal = answer(method, object);
+        const Operand equal = answer(method, object, false);
         return emit(Op::kUnary, {equal}, "not");
       };
       return with_method(rest, "__eq__", negates, negated, otherwise);
@@ -114,15 +120,17 @@ Operand Lowerer::operate(Op op, const std::string& symbol, const Operand& left,
     const auto usable = [&](py::handle type) {
       return extends_only_object(type) && !has_packages();
     };
-    const auto answer = [&](const Operand& method, const Operand& self) {
+    const auto answer = [&](const Operand& method, const Operand& self,
+                            std::optional<bool> if_none) {
       call_helper(op == Op::kCompare ? "require_scalar" : "require_number", {scalar});
-      return ask_operand(method, self, scalar);
+      return ask_operand(method, self, scalar, if_none);
     };
     return ask(right, methods->reflected, usable, answer,
                [&](const Operand& other) { return plain(scalar, other); });
   };
-  const auto with_right = [&](const Operand& method, const Operand& self) {
-    return ask_operand(method, self, right);
+  const auto with_right = [&](const Operand& method, const Operand& self,
+                              std::optional<bool> if_none) {
+    return ask_operand(method, self, right, if_none);
   };
   const auto ask_left = [&](const Operand& self) {
     const auto usable = [&](py::handle type) {

@@ -54,9 +54,10 @@ Operand Lowerer::truth(const Operand& value) {
     return for_each_choice(
         value, [&](const Operand& each) { return emit(Op::kUnary, {truth(each)}, "bool"); });
   }
-  if (value.form == Form::kRecord || value.form == Form::kClosure || value.form == Form::kBound ||
-      (value.form == Form::kLive &&
-       (!PyType_Check(value.object.ptr()) || Py_IS_TYPE(value.object.ptr(), &PyType_Type)))) {
+  if (value.form == Form::kRecord || value.form == Form::kClosure || value.form == Form::kBound)
+    return known(true);
+  if (value.form == Form::kLive && !find_member(py::type::handle_of(value.object), "__bool__") &&
+      !find_member(py::type::handle_of(value.object), "__len__")) {
     return known(true);
   }
   if (value.form == Form::kInstance && !find_member(class_of(value), "__bool__") &&

@@ -278,6 +278,7 @@ void Lowerer::import_names(const Node& node) {
     if (!module || !library_name(module)) throw Unsupported{"the first import of " + name};
     return module;
   };
+  if (node.constant && py::bool_(node.constant)) throw Unsupported{"a relative import"};
   for (const Node* alias : node.list("names")) {
     const std::string& name = alias->word("name");
     const std::string bound(bound_name(*alias));

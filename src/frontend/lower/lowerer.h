@@ -381,7 +381,8 @@ class Lowerer {
   // lower_operators.cpp
   Operand operate(Op op, const std::string& symbol, const Operand& left, const Operand& right);
   Operand operate(const std::string& symbol, const Operand& operand);
-  Operand ask_operand(const Operand& method, const Operand& self, const Operand& other);
+  Operand ask_operand(const Operand& method, const Operand& self, const Operand& other,
+                      std::optional<bool> if_none);
 
   // lower_protocols.cpp
   Operand with_method(const Operand& receiver, const std::string& name, const Usable& usable,

@@ -191,20 +191,28 @@ bool makes_table(const Node& value) {
          value.kind == Syntax::kSet || value.kind == Syntax::kTuple;
 }
 
-bool is_standard(const std::string& name) {
-  return library_object("sys.stdlib_module_names").contains(name.substr(0, name.find('.')));
+// Of these modules pieces call only the pure functions, apart from three that the lowering models.
+// Any other module's may have state, or depend on settings.
+bool is_listed_as_pure(const std::string& name) {
+  static const Names modules = {
+      "abc",      "base64",      "binascii",  "bisect",      "blake2",      "builtins", "calendar",
+      "cmath",    "collections", "colorsys",  "copy",        "dataclasses", "datetime", "decimal",
+      "difflib",  "enum",        "fnmatch",   "fractions",   "functools",   "hashlib",  "heapq",
+      "hmac",     "html",        "ipaddress", "itertools",   "json",        "math",     "numbers",
+      "operator", "posixpath",   "re",        "shlex",       "statistics",  "string",   "struct",
+      "textwrap", "time",        "typing",    "unicodedata", "urllib",      "uuid",     "zlib",
+      "zoneinfo"};
+  const size_t start = name.starts_with('_') ? 1 : 0;  // Of a module's part in C.
+  return modules.contains(name.substr(start, name.find('.') - start)) &&
+         !among(name, {"builtins.eval", "builtins.print", "builtins.setattr"});
 }
 
 // Whether `use`, which gives `value`, leads through modules to a constant or to the library's code.
-// Pieces call only those of its functions that are pure, but for the ones that they model. A
-// package's may depend on its settings.
 bool is_fixed_in_library(const Node& use, const py::object& value, Names& extras) {
-  static const Names impure = {"builtins.print", "builtins.setattr"};
   const std::optional<std::string> name = library_name(value);
   if (!PyModule_Check(value.ptr())) {
     return is_immutable(value, extras) || is_list_of_names(value) ||
-           (name && is_code(value) && is_standard(*name) && !impure.contains(*name) &&
-            !name->starts_with("logging."));
+           (name && is_code(value) && is_listed_as_pure(*name));
   }
   if (!name) return false;
   const Node& user = *use.parent;
