@@ -298,6 +298,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-770: A command that woke undid backups of 0.4](loss-770-woken-beside-0-4.md)
 - [hang-830: A volume that the first backup of 0.4 filled cannot be cleared](hang-830-a-volume-that-0-4-filled.md)
 - [A range stayed down, though each holder had all its records](hang-a-replica-that-a-newer-one-overlaps.md)
+- [loss-1925: A backup at a tag lacked tables and said `all`, and 0.5 erased its tag](loss-1925-what-a-tags-backup-lacked.md)
+- [loss-1924: A backup built on a rotten page, and `--keep` removed the last whole one](loss-1924-a-backup-built-on-a-rotten-page.md)
+- [promise-2142: One unreadable sector stopped every later backup](promise-2142-an-unreadable-file-stopped-all-backups.md)
 
 ## Nodes were counted in place of machines
 
@@ -385,6 +388,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-775: An outage of two minutes stopped every idle, emptied partition](hang-775-idle-partitions-after-an-outage.md)
 - [loss-1141: A restored table is read into from past its offsets](loss-1141-earliest-into-a-restored-table.md)
 - [loss-1011: A stream missed deletes in gaps that it judged on trust](loss-1011-gaps-judged-on-trust.md)
+- [loss-1926: A stream skipped records after a tag was restored, and stopped checking topic ids](loss-1926-checks-that-a-stream-left-out.md)
 
 ## A job's copies did not learn what became of it
 
@@ -567,6 +571,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-918: Searches in a second table of thousands of records take a pass each](hang-918-searches-in-a-second-table-take-a-pass-each.md)
 - [hang-1201: A job got no page files if a sample of its memory picked the driver](hang-1201-a-sample-chose-who-got-page-files.md)
 - hole-2125: [A page of JSON passed the node's memory](hole-2125-a-json-page-passed-the-nodes-memory.md)
+- [hang-2140: A restore that did not fit stopped all writes for half an hour](hang-2140-a-failed-restore-kept-the-disks-full.md)
 
 ## A message named the wrong cause
 
@@ -668,6 +673,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
 - [A hidden member, or a clock that gains in steps, expired fresh records](loss-60-clocks-that-hide-or-creep.md)
 - [promise-746: Jumps of the clock expired a snapshot early](promise-746-jumps-of-the-clock-expired-a-snapshot-early.md)
+- [loss-1930: A tag ended early beside a slow clock](loss-1930-a-tag-dated-by-a-slow-clock.md)
 
 ## A retry or a late copy was not known for one
 
@@ -864,3 +870,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-911: Two threads that sent overlapping views could get a `RuntimeError`](promise-911-two-threads-packing-views.md)
 - [promise-1041: SIGHUP ends a node](promise-1041-a-hangup-ends-a-node.md)
 - [promise-1042: The web page misled](promise-1042-the-web-page-misled.md)
+- [hang-1987: A stream stopped where tombstones are kept for ever, and an early reload ended the service](hang-1987-endless-tombstones-and-an-early-reload.md)
