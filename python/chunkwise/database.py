@@ -248,8 +248,10 @@ def connect(
         _addresses_in(folder)
         if ca_file is None and (folder / "ca.pem").exists():
             ca_file = folder / "ca.pem"
-        token = token or _read_token(folder)
-        return Database(Transport(lambda: _addresses_in(folder), token, ca_file), folder)
+        transport = Transport(lambda: _addresses_in(folder), token or _read_token(folder), ca_file)
+        if token:  # An issuer's may be good for another cluster too.
+            transport.find_cluster()
+        return Database(transport, folder)
 
     addresses = [part.strip() for part in (where.split(",") if isinstance(where, str) else where)]
     token = token or os.environ.get("CHUNKWISE_TOKEN")
@@ -258,6 +260,7 @@ def connect(
     if not token:
         raise Denied("pass token=, or set CHUNKWISE_TOKEN; it is in the cluster's file 'token'")
     transport = Transport(lambda: addresses, token, ca_file)
+    transport.find_cluster()
     transport.learn_nodes(timeout)
     return Database(transport)
 

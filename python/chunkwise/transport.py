@@ -27,6 +27,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from . import cluster_name
 from .errors import Denied, Error, Internal, InvalidInput, OutcomeUnknown, Unavailable, error_from
 from .forks import renew_in_children
 
@@ -199,7 +200,7 @@ class Transport:
         self._closed = False
         self._learnt_at: float | None = None
         self._has_connected = False
-        self._cluster: str | None = None  # That took the token. Release 0.5 gives no name.
+        self._cluster = ""  # Its name, which is only ever made more exact.
         self._own = weakref.WeakSet[http.client.HTTPConnection]()  # Known to lead there.
         self.pythons: list[str] = []  # The versions in the environments of the last node to answer.
         self.add_nodes(addresses())
@@ -210,6 +211,11 @@ class Transport:
             return (self._token if isinstance(self._token, str) else self._token()).strip()
         except Exception as error:  # As a refusal, it cannot hide that a change may have been made.
             raise Denied(f"the function that was given as token= failed: {error!r}") from error
+
+    def find_cluster(self) -> None:
+        """Raises InvalidInput if its addresses lead to several that may take the token."""
+        if len(self._addresses) > 1:
+            self._cluster = cluster_name.find_cluster_at(self._addresses, self._get_once)
 
     def leave_parent(self) -> None:
         """A node cancels a request only once every process has closed its socket."""
@@ -232,7 +238,7 @@ class Transport:
         options = [f"--address={address}" for address in self._addresses]
         if self._ca_file is not None:
             options.append(f"--ca={os.fspath(self._ca_file)}")
-        return options, {"CHUNKWISE_TOKEN": self._current_token}
+        return options, {"CHUNKWISE_TOKEN": self._current_token, "CHUNKWISE_CLUSTER": self._cluster}
 
     def close(self) -> None:
         with self._lock:
@@ -304,7 +310,7 @@ class Transport:
                     unanswered, began = False, self._epoch_within(0, remaining)
             except Error as error:
                 in_doubt = changes_data and (unanswered or isinstance(error, Internal))
-                if isinstance(error, Denied) and self._cluster is None:
+                if isinstance(error, Denied) and not self._cluster:
                     cause = denial = error  # That node may be of another cluster.
                 elif error.settled or not in_doubt:
                     raise
@@ -318,7 +324,7 @@ class Transport:
                 share *= 2
             tried.add(attempt.address)
             if len(tried) >= len(self._addresses):
-                if denial and self._cluster is None:
+                if denial and not self._cluster:
                     break
                 tried.clear()
                 time.sleep(max(0, min(pause, deadline - time.monotonic())))
@@ -327,7 +333,7 @@ class Transport:
                     self.add_nodes(self._find_addresses())
         if changes_data and unanswered:
             raise OutcomeUnknown(f"the change may or may not have been applied: {cause}")
-        if denial and self._cluster is None:
+        if denial and not self._cluster:
             raise denial
         raise Unavailable(f"gave up after {timeout:g} s: {cause}")
 
@@ -405,6 +411,8 @@ class Transport:
         parameters: dict[str, object] = {**request.query, "timeout": f"{time_limit:.3f}"}
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
         headers = {"Authorization": f"Bearer {token}", **request.headers}
+        if self._cluster:
+            headers["Chunkwise-Cluster"] = self._cluster
         if seen := self._seen[1]:
             headers["Chunkwise-Seen"] = seen
         if attempt.label:
@@ -458,14 +466,31 @@ class Transport:
                 self._release(address, connection, clean=False)
 
     def _recognise(self, address: str, path: str, response: http.client.HTTPResponse) -> bool:
-        """Whether it names this cluster. A proxy's own reply names none, nor does one in parts."""
-        named = response.getheader("Chunkwise-Cluster", "")
-        if response.status in (200, 403) and path.startswith("/v1/"):
-            self._cluster = named or self._cluster or ""
-        elif self._cluster not in (None, named):
-            if response.status == 401 or (named and self._cluster):
+        """Whether it names this cluster."""
+        named = cluster_name.named_in(response)
+        with self._lock:
+            known = self._cluster
+            # Release 0.5 gives no name.
+            if not cluster_name.may_be_one(known, named) or (
+                known and not named and response.status == 401
+            ):
                 raise NodeFailure(address, Denied("it is a node of another cluster"), sent=False)
-        return bool(named) and named == self._cluster
+            has_taken_token = response.status in (200, 403) and path.startswith("/v1/")
+            if has_taken_token and named and cluster_name.is_open(known):
+                self._cluster = named
+            return bool(named) and named == self._cluster
+
+    def _get_once(self, address: str, path: str) -> http.client.HTTPResponse | None:
+        with contextlib.suppress(Error, NodeFailure, OSError, http.client.HTTPException):
+            with contextlib.closing(self._connect(address, CHANGE_SHARE)) as connection:
+                token = (
+                    {"Authorization": f"Bearer {self._current_token()}"}
+                    if path != "/health"
+                    else {}
+                )
+                connection.request("GET", path, headers=token)
+                return connection.getresponse()
+        return None
 
     def _learn_again(self, address: str) -> None:
         """It cannot wait for a failure: by then all the nodes that it knows may have gone."""

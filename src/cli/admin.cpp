@@ -120,7 +120,7 @@ Json ask_status(Target target) {
       const auto client = target.connect();
       if (!client->health()) continue;
       Json other = client->get("/v1/status");
-      if (other["serving"] != true || other["cluster"] != status["cluster"]) continue;
+      if (other["serving"] != true) continue;
       other["trouble"] = status["trouble"];
       return other;
     } catch (const Error&) {

@@ -33,6 +33,7 @@ struct Target {
   std::filesystem::path credentials;
   std::string token;
   std::filesystem::path authority;
+  std::shared_ptr<KnownCluster> cluster = std::make_shared<KnownCluster>();
 
   // Its first node is drawn at random, which spreads the work of many clients.
   std::unique_ptr<ApiClient> connect() const;
@@ -120,6 +121,7 @@ struct TableOptions {
   bool accept_loss = false;
   bool discard_older = false;
   std::vector<Address> gone;
+  std::string source;
   std::vector<std::string> prefix;
   double timeout_seconds = 600;
 };
@@ -130,6 +132,7 @@ void drop_table(const Target& target, const std::string& name);
 void add_column(const Target& target, const TableOptions& options);
 void set_retention(const Target& target, const TableOptions& options);
 void give_up_ranges(const Target& target, const TableOptions& options);
+void refill(const Target& target, const TableOptions& options);
 void count_records(const Target& target, const std::string& name, const ReadChoice& read);
 void print_head(const Target& target, const std::string& name, const ReadChoice& read,
                 uint64_t records);

@@ -307,8 +307,14 @@ class CommandLine {
     add_gone(give_up)->needs(accept);
     give_up
         .add_flag("--discard-older", table_.discard_older,
-                  "Also those that have lost only later writes")
+                  "Also where that discards records which are left")
         ->needs(accept);
+    CLI::App& put_back =
+        add_table_command("refill", "Put records back into given-up keys that nobody has changed",
+                          [this] { refill(target_, table_); });
+    put_back.add_option("--from", table_.source, "The table that has them")->required();
+    put_back.add_option("--timeout", table_.timeout_seconds, "Seconds for it; 600 unless given")
+        ->check(CLI::Range(0.0, 1e6));
   }
 
   CLI::Option* add_gone(CLI::App& command) {

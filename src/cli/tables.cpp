@@ -53,6 +53,18 @@ void print_lost(const Json& ranges) {
   }
 }
 
+void print_kept(const Json& kept) {
+  if (kept.is_null()) return;
+  if (kept.empty()) return fmt::print("Kept the last writes to them that could be read.\n");
+  fmt::print("Kept {} records, from the last writes to them that could be read.\n",
+             text_of(kept["records"]));
+  if (kept["left_out"] == 0) return;
+  fmt::print(
+      "Left out {} more: a later write that is lost may have changed them, or they are updates of "
+      "lost records.\n",
+      text_of(kept["left_out"]));
+}
+
 }  // namespace
 
 void list_tables(const Target& target, bool as_json) {
@@ -127,6 +139,7 @@ void give_up_ranges(const Target& target, const TableOptions& options) {
     fmt::print("Emptied the keys of {} {}, at snapshot {}.\n", name, text_of(keys),
                text_of(answer["snapshot"]));
   }
+  print_kept(answer.value("kept", Json()));
   print_lost(answer["lost"]);
   if (!answer["lost"].empty()) {
     throw Error(ErrorCode::kUnavailable, "ranges of {} that were left as they are: {}", name,
@@ -134,6 +147,17 @@ void give_up_ranges(const Target& target, const TableOptions& options) {
   }
   if (answer["emptied"].empty())
     fmt::print("Every range of {} has a copy. Nothing was changed.\n", name);
+}
+
+void refill(const Target& target, const TableOptions& options) {
+  const std::unique_ptr<ApiClient> client = target.connect();
+  const std::string action = fmt::format("refill?timeout={}", options.timeout_seconds);
+  const HttpResponse response = client->send_change(
+      "POST", pinned_path(*client, options.name, action), to_text(Json{{"from", options.source}}),
+      kJsonType, from_seconds(options.timeout_seconds) + 5s);
+  const Json ack = parse_json(response.body);
+  fmt::print("put {} records of {} back into {} at snapshot {}\n", text_of(ack["records"]),
+             options.source, options.name, text_of(ack["snapshot"]));
 }
 
 std::string ReadChoice::parameters() const {

@@ -74,7 +74,10 @@ std::unique_ptr<ApiClient> Target::connect() const {
   if (nodes.empty())
     throw Error(ErrorCode::kInvalidInput, "name the cluster with --dir or --address");
   Random(secure_random_number()).shuffle(nodes);
-  return std::make_unique<ApiClient>(std::move(nodes), credentials_of(*this));
+  cluster->learn(from_environment("CHUNKWISE_CLUSTER"));
+  auto client = std::make_unique<ApiClient>(std::move(nodes), credentials_of(*this));
+  client->share_cluster(cluster);
+  return client;
 }
 
 std::string table_path(const std::string& table, std::string_view action) {

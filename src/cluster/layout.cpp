@@ -205,6 +205,25 @@ void Layout::require_not_emptied(TableId table, const KeyInterval& keys, Epoch s
   }
 }
 
+KeySet Layout::unfilled_keys(TableId table) const {
+  std::vector<KeyInterval> keys;
+  for (const Emptying& emptying : emptyings_) {
+    if (emptying.table == table)
+      std::ranges::copy(emptying.unfilled.intervals(), std::back_inserter(keys));
+  }
+  return KeySet(std::move(keys));
+}
+
+void Layout::clear_unfilled(const Clearing& clearing) {
+  constexpr size_t kMostClearings = 1000;
+  for (Emptying& emptying : emptyings_) {
+    if (emptying.table != clearing.table) continue;
+    emptying.unfilled = emptying.unfilled.subtract(clearing.keys);
+    if (emptying.unfilled.intervals().size() > emptying.keys.intervals().size() + kMostClearings)
+      emptying.unfilled = {};
+  }
+}
+
 const SnapshotTag* Layout::tag(const std::string& name) const {
   return find_in(tags_, name);
 }
@@ -266,10 +285,14 @@ void Layout::keep_purge_of(const TableInfo& dropped) {
 void Layout::apply(const LayoutChange& change) {
   version_ = change.epoch;
   protocol_ = std::max(protocol_, change.protocol);
+  founding_ = std::max(founding_, change.founding);
+  is_confirmed_ |= change.is_confirmed || !change.tables.empty() ||
+                   std::ranges::any_of(change.nodes, &NodeInfo::draining);
   for (const NodeInfo& node : change.nodes) {
     put_node(node);
   }
   for (const TableInfo& table : change.tables) {
+    if (table.last_purge.epoch > tables_[table.id].last_purge.epoch) clear_unfilled({table.id});
     tables_[table.id] = table;
     sizes_[table.id].set_columns(table.schema.columns);
     last_purge_ = std::max(last_purge_, table.last_purge.epoch);
@@ -301,6 +324,9 @@ void Layout::apply(const LayoutChange& change) {
   }
   for (const Range& range : change.ranges) {
     mend_spans_around(range);
+  }
+  for (const Clearing& clearing : change.clearings) {
+    clear_unfilled(clearing);
   }
   emptyings_.insert(emptyings_.end(), change.emptyings.begin(), change.emptyings.end());
   for (TableId id : change.removed_tables) {
@@ -338,7 +364,9 @@ FrozenLayout Layout::freeze() const {
            .tags = values_of(tags_),
            .dropped_purges = dropped_purges_,
            .leased = leased_,
-           .protocol = protocol_},
+           .protocol = protocol_,
+           .founding = founding_,
+           .is_confirmed = is_confirmed_},
           values_of(placed_->ranges)};
 }
 

@@ -161,6 +161,9 @@ struct Emptying {
   TableId table;
   KeySet keys;
   bool keeps_some = false;  // Records, which are back in the next epoch. Only that may be read.
+  // Those of the keys whose every later delete is known, so that a backup's records can be put back
+  // (jobs/refill.h). Replicas keep those deletes. A purge ends that, as it erases keys.
+  KeySet unfilled;
 
   Epoch first_snapshot() const { return keeps_some ? epoch.next() : epoch; }
 
@@ -168,7 +171,16 @@ struct Emptying {
   void serialize(Archive& archive) {
     archive(epoch, table, keys);
     if (archive.format() > 4) archive(keeps_some);
+    if (archive.format() >= format_of_protocol(kProtocolOf07)) archive(unfilled);
   }
+};
+
+// Keys that have all been deleted, whether or not they had records.
+struct Clearing {
+  TableId table;
+  KeyInterval keys;
+
+  CW_FIELDS(table, keys)
 };
 
 // A name for a snapshot, at which its owner's tables stay readable for as long as the tag stands.
@@ -218,15 +230,18 @@ struct LayoutChange {
   std::vector<Emptying> emptyings;  // New.
   std::vector<SnapshotTag> tags;    // New or changed.
   std::vector<std::string> removed_tags;
-  DroppedPurges dropped_purges;  // Only in a whole layout.
-  LeasedTables leased;           // New or changed. kNotLeased is for one that no longer is.
-  TableId loaded;                // If any, this epoch is its `last_load`.
-  uint32_t protocol = 0;         // If any, it is in force from here on.
+  DroppedPurges dropped_purges;     // Only in a whole layout.
+  LeasedTables leased;              // New or changed. kNotLeased is for one that no longer is.
+  TableId loaded;                   // If any, this epoch is its `last_load`.
+  uint32_t protocol = 0;            // If any, it is in force from here on.
+  std::vector<Clearing> clearings;  // Only of unfilled keys.
+  uint64_t founding = 0;            // If any. This and the next are as in Layout.
+  bool is_confirmed = false;
 
   bool empty() const {
     return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
            !users.version && tags.empty() && removed_tags.empty() && leased.empty() && !loaded &&
-           protocol == 0;
+           protocol == 0 && clearings.empty();
   }
 
   template <class Archive>
@@ -236,6 +251,8 @@ struct LayoutChange {
     if (archive.format() > 2) archive(emptyings, tags, removed_tags);
     if (archive.format() > 3) archive(dropped_purges, leased, loaded);
     if (archive.format() > 4) archive(protocol);
+    if (archive.format() >= format_of_protocol(kProtocolOf07))
+      archive(clearings, founding, is_confirmed);
   }
 };
 
@@ -286,6 +303,10 @@ class Layout {
   size_t copies() const { return std::min(kCopies, nodes().size()); }
   // The one that is in force; see base/protocol.h.
   uint32_t protocol() const { return protocol_; }
+  // Tells apart the clusters that were founded with one secret. It is 0 for those before 0.7.
+  uint64_t founding() const { return founding_; }
+  // It has had a table or a drain, and so was once allowed a change; see members/seed_wait.h.
+  bool is_confirmed() const { return is_confirmed_; }
 
   const std::map<TableId, TableInfo>& tables() const { return tables_; }
   const TableInfo* table(TableId id) const;
@@ -323,6 +344,7 @@ class Layout {
   const std::set<RangeId>& parked() const { return parked_; }
   // By rising epoch; nearly always none.
   const std::vector<Emptying>& emptyings() const { return emptyings_; }
+  KeySet unfilled_keys(TableId table) const;
   // Throws kSnapshotExpired if some of the keys have been emptied since the snapshot.
   void require_not_emptied(TableId table, const KeyInterval& keys, Epoch snapshot) const;
   // That of its first holder. Its holders are normally all in one cell.
@@ -371,10 +393,13 @@ class Layout {
   void add_range(const Range& range);
   void remove_range(RangeId id);
   void keep_purge_of(const TableInfo& dropped);
+  void clear_unfilled(const Clearing& clearing);
 
   Epoch version_;
   Epoch spans_version_;
   uint32_t protocol_ = kFirstRollingProtocol;
+  uint64_t founding_ = 0;
+  bool is_confirmed_ = false;
   CopyOnWrite<Members> members_;
   std::map<TableId, TableInfo> tables_;
   CopyOnWrite<Placed> placed_;

@@ -157,9 +157,10 @@ LayoutChange LayoutRules::operator()(const JoinNode& join) const {
     node.id = ids.node = ids.node.next();
     node.cell = choose_cell(layout, node.domain, join.cell_size);
   }
-  if (join.machine.empty()) return {.nodes = {node}, .protocol = protocol};
-  node.machine = join.machine;
+  if (!join.machine.empty()) node.machine = join.machine;
   LayoutChange change{.nodes = {node}, .protocol = protocol};
+  if (protocol >= kProtocolOf07) change.founding = join.incarnation.value;
+  if (join.machine.empty()) return change;
   // Those of its host that have yet to start again after a reboot are on no other machine for that.
   for (const auto& [id, other] : layout.nodes()) {
     if (id == node.id || host_of(other.address) != host_of(node.address)) continue;
@@ -557,6 +558,8 @@ LayoutChange LayoutRules::operator()(const GiveUpRanges& give_up) const {
   }
   change.emptyings.push_back(
       {epoch, give_up.table, KeySet(std::move(emptied)), !give_up.kept.empty()});
+  if (layout.protocol() >= kProtocolOf07)
+    change.emptyings.back().unfilled = change.emptyings.back().keys;
   return change;
 }
 

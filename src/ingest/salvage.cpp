@@ -2,13 +2,14 @@
 
 #include "base/probe.h"
 #include "ingest/offload.h"
-#include "ingest/surviving_records.h"
+#include "storage/replica_store.h"
 
 namespace chunkwise {
 namespace {
 
 // It holds the slices, their records and the chunks, and a holder then gets them in one epoch.
 constexpr uint64_t kMemoryPerByte = 16;
+constexpr Duration kRemainsTimeout = 20s;
 
 // The lost keys for which a write is still worth keeping, by its epoch.
 class WantedKeys {
@@ -22,11 +23,6 @@ class WantedKeys {
     }
     for (const Emptying& emptying : layout.emptyings()) {
       if (emptying.table == command.table) drop_through(emptying.epoch, emptying.keys);
-    }
-    // A load was vouched for after it was staged. So what had committed by then came before the
-    // loss, and the load may have replaced or deleted it.
-    for (const CommittedChunk& chunk : history.chunks) {
-      if (chunk.staged) drop_through(chunk.staged, KeySet(chunk.info.bounds.at(command.table)));
     }
   }
 
@@ -57,34 +53,233 @@ class WantedKeys {
   KeySet keys_;
 };
 
+Error silent_holder_error(const Address& holder) {
+  return {ErrorCode::kUnavailable,
+          "{0} does not answer, and may have the only copy of some of the lost ranges' last "
+          "writes. Bring it back or, if its disk is gone for good, add --gone {0}",
+          holder};
+}
+
+std::vector<DeliveredWrite> writes_of(TableId table, const Schema& schema, Remains remains,
+                                      const KeySet& keys) {
+  std::vector<DeliveredWrite> writes;
+  const auto add = [&](RecordBatch& records, WriteKind kind) {
+    const WriteBatch batch = WriteBatch::make_page(schema, std::move(records), kind);
+    writes.push_back({remains.through,
+                      TableBatch{table, std::make_shared<const WriteBatch>(batch.slice(keys))}});
+  };
+  for (RecordBatch& page : remains.changed) {
+    add(page, WriteKind::kDelete);
+  }
+  for (RecordBatch& page : remains.updates) {
+    add(page, WriteKind::kUpdate);
+  }
+  for (RecordBatch& page : remains.records) {
+    WriteKind kind = WriteKind::kPut;
+    for (RecordBatch& piece : split_large_record(schema, std::move(page))) {
+      add(piece, std::exchange(kind, WriteKind::kUpdate));
+    }
+  }
+  return writes;
+}
+
+uint64_t bytes_of(std::span<const Remains> all) {
+  uint64_t bytes = 0;
+  for (const Remains& remains : all) {
+    bytes += remains.bytes;
+  }
+  return bytes;
+}
+
 }  // namespace
 
-Task<GiveUpRanges> Salvage::complete(GiveUpRanges command, std::set<NodeId> gone, Time deadline) {
-  std::optional<Found> found;
+struct Salvage::ReadRemains {
+  static constexpr std::string_view kMethod = "ingest.read_remains";
+  static constexpr bool kCarriesData = true;
+  using Reply = std::vector<Remains>;
+
+  RemainsWanted wanted;
+  ChunkRef part;  // If any, in place of damaged replicas.
+
+  CW_FIELDS(wanted, part)
+};
+
+// Collects the writes to some losses, for surviving_records.
+class Salvage::Search {
+ public:
+  Search(Salvage& salvage, TableInfo table, const GiveUpRanges& command,
+         const LossAccepted& accepted)
+      : env_(salvage.env_),
+        node_(salvage.node_),
+        settings_(salvage.settings_),
+        table_(std::move(table)),
+        command_(command),
+        accepted_(accepted) {}
+
+  // False if they do not fit in memory, and there are several losses.
+  Task<bool> run(AskWritesToLosses::Answer history) {
+    WantedKeys wanted(node_.view.layout(), command_, history);
+    std::erase_if(history.chunks, [&](const CommittedChunk& chunk) {
+      return !wanted.at(chunk.epoch).overlaps(chunk.info.bounds.at(table_.id));
+    });
+    for (auto next = history.chunks.begin(); next != history.chunks.end() && fits();) {
+      const KeySet keys = wanted.at(next->epoch);
+      Feed some;
+      for (uint64_t size = 0; next != history.chunks.end() && size < settings_.delivery_bytes &&
+                              wanted.at(next->epoch) == keys;
+           ++next) {
+        size += some.chunks.emplace_back(std::move(*next)).info.bytes;
+      }
+      co_await add_chunks(std::move(some), keys);
+    }
+    for (const GiveUpRanges::Loss& loss : command_.losses) {
+      if (fits()) co_await add_layers(loss, history.whole_after.at(loss.range), wanted);
+    }
+    co_return fits();
+  }
+
+  const TableInfo& table() const { return table_; }
+
+  std::vector<DeliveredWrite> writes;
+  uint64_t bytes = 0;
+  std::vector<ChunkInfo> lacking;  // But for parts of loads.
+
+ private:
+  uint64_t most_bytes() const { return env_.memory().limit() / kMemoryPerByte; }
+  bool fits() const { return bytes <= most_bytes() || command_.losses.size() == 1; }
+
+  Task<> add_chunks(Feed feed, KeySet keys) {
+    Delivery delivery =
+        co_await node_.fetcher.gather(std::move(feed), TableKeys({{table_.id, keys.intervals()}}));
+    for (DeliveredWrite& write : delivery.writes) {
+      const auto* named = std::get_if<CommittedChunk>(&write.content);
+      if (named == nullptr) {
+        bytes += std::get<TableBatch>(write.content).batch->byte_size();
+      } else if (named->info.kind != ChunkKind::kLoadPart) {
+        lacking.push_back(named->info);
+      } else if (co_await add_part(*named, keys)) {
+        continue;
+      }
+      writes.push_back(std::move(write));
+    }
+  }
+
+  Task<bool> add_part(const CommittedChunk& part, KeySet keys) {
+    for (const NodeId holder : part.info.holders) {
+      std::vector<Remains> found = co_await ask(holder, keys, {}, part.ref());
+      if (!found.empty()) co_return co_await add(std::move(found), nullptr);
+    }
+    co_return false;
+  }
+
+  // The log has all after `whole_after`, and any one holder all that it took since the loss.
+  Task<> add_layers(const GiveUpRanges::Loss& loss, Epoch whole_after, WantedKeys& wanted) {
+    std::vector<Remains> most;
+    for (const NodeId holder :
+         node_.view.layout().require_range(loss.range, loss.version).nodes()) {
+      if (!command_.witnesses.contains(holder)) continue;
+      std::vector<Remains> found = co_await ask(holder, loss.keys, whole_after, {});
+      if (bytes_of(found) > bytes_of(most)) most = std::move(found);
+    }
+    co_await add(std::move(most), &wanted);
+  }
+
+  Task<std::vector<Remains>> ask(NodeId holder, KeySet keys, Epoch at_least, ChunkRef part) {
+    const NodeInfo* node = node_.view.layout().node(holder);
+    if (node == nullptr || command_.gone.contains(holder) || protocol_in_force() < kProtocolOf07 ||
+        (accepted_.gone.contains(holder) && node_.view.is_suspect(holder))) {
+      co_return {};
+    }
+    const Address address = node->address;
+    const ReadRemains call{{table_.id, table_.schema, table_.expiries, table_.last_purge.snapshot,
+                            std::move(keys), at_least, room()},
+                           part};
+    auto found = co_await attempt(env_.rpc().call(address, call, kRemainsTimeout));
+    if (!found && !accepted_.gone.contains(holder)) throw silent_holder_error(address);
+    co_return found ? found.take() : std::vector<Remains>();
+  }
+
+  uint64_t room() const { return most_bytes() - std::min(most_bytes(), file_bytes_); }
+
+  // False if they are left out. `wanted` leaves out what an earlier emptying has taken.
+  Task<bool> add(std::vector<Remains> found, WantedKeys* wanted) {
+    const uint64_t size = bytes_of(found);
+    if (size > room()) {
+      if (command_.losses.size() > 1) bytes += most_bytes() + 1;
+      if (!fits() || accepted_.discard_older) co_return false;
+      throw Error(ErrorCode::kInvalidInput,
+                  "the files that are left of {} have more records than fit in 1/{} of the memory "
+                  "of {}, and some may have been written after the loss. Give that node more "
+                  "node_memory_bytes or, to go on without them, add --discard-older",
+                  node_.view.layout().describe(table_.id, command_.losses[0].keys.intervals()[0]),
+                  kMemoryPerByte, env_.address());
+    }
+    bytes += size;
+    file_bytes_ += size;
+    for (Remains& remains : found) {
+      CW_PROBE("ingest.remains_kept");
+      const KeySet keys = wanted != nullptr ? wanted->at(remains.through.next()) : KeySet::all();
+      const Epoch through = remains.through;
+      const uint64_t own_bytes = remains.bytes;
+      auto as_writes = [id = table_.id, schema = table_.schema, keys,
+                        remains = std::move(remains)]() mutable {
+        return writes_of(id, schema, std::move(remains), keys);
+      };
+      const auto more = co_await offload_if_large(env_, own_bytes, std::move(as_writes));
+      writes.insert(std::ranges::upper_bound(writes, through, {}, &DeliveredWrite::epoch),
+                    more.begin(), more.end());
+    }
+    co_return true;
+  }
+
+  Env& env_;
+  Neighbours node_;
+  const IngestSettings& settings_;
+  const TableInfo table_;
+  const GiveUpRanges& command_;
+  const LossAccepted& accepted_;
+  uint64_t file_bytes_ = 0;
+};
+
+void Salvage::offer_remains_in(ReplicaStore& store) {
+  service_.serve<ReadRemains>([&store](ReadRemains call) {
+    return call.part.id
+               ? store.read_part(std::move(call.wanted), call.part.id.value, call.part.epoch)
+               : store.read_remains(std::move(call.wanted));
+  });
+}
+
+Task<Salvaged> Salvage::complete(GiveUpRanges command, LossAccepted accepted, Time deadline) {
+  std::optional<Search> search;
   while (true) {
     AskWritesToLosses::Answer history = co_await ask_log(command, deadline);
     command.checked = history.epoch;
-    const bool is_divisible = command.losses.size() > 1;
-    found = co_await fetch(command, std::move(history),
-                           is_divisible ? env_.memory().limit() / kMemoryPerByte : UINT64_MAX);
-    if (found) break;
+    const TableInfo* table = node_.view.layout().table(command.table);
+    if (table == nullptr) throw table_dropped_error();
+    if (co_await search.emplace(*this, *table, command, accepted).run(std::move(history))) break;
     CW_PROBE("ingest.give_up_divided");
     command.losses.resize(command.losses.size() / 2);
   }
-  if (!found->lacking.empty())
-    co_await require_lost(std::move(found->lacking), command, std::move(gone), deadline);
-  const TableInfo* table = node_.view.layout().table(command.table);
-  if (table == nullptr) throw table_dropped_error();
-  std::vector<ChunkBatches> chunks = co_await offload_if_large(
-      env_, found->bytes, [table = *table, slices = std::move(found->slices)] {
-        return divide_into_chunks(surviving_records(table, slices));
+  if (!search->lacking.empty())
+    co_await require_lost(std::move(search->lacking), command, accepted.gone, deadline);
+  auto [chunks, counts] = co_await offload_if_large(
+      env_, search->bytes, [table = search->table(), writes = std::move(search->writes)] {
+        Survivors left = surviving_records(table, writes);
+        return std::pair(divide_into_chunks(std::move(left.batches)), left.counts);
       });
+  if (counts.beside_load > 0 && !accepted.discard_older) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{} records were written to the lost keys just before a load committed, perhaps "
+                "after the loss. That load is lost, and may have replaced them. To go on without "
+                "them, add --discard-older",
+                counts.beside_load);
+  }
   for (ChunkBatches& batches : chunks) {
     StoredChunk stored = co_await node_.intake.store_again(ChunkKind::kBatches, std::move(batches));
     command.kept.push_back(std::move(stored.info));
     command.witnesses.insert(stored.witnesses.begin(), stored.witnesses.end());
   }
-  co_return command;
+  co_return Salvaged{std::move(command), counts};
 }
 
 Task<AskWritesToLosses::Answer> Salvage::ask_log(const GiveUpRanges& command, Time deadline) {
@@ -92,39 +287,6 @@ Task<AskWritesToLosses::Answer> Salvage::ask_log(const GiveUpRanges& command, Ti
       encode(Question(AskWritesToLosses{command.table, command.losses})), deadline);
   co_await node_.client.reach(reply.stamp.epoch, deadline);
   co_return decode<AskWritesToLosses::Answer>(reply.bytes);
-}
-
-Task<std::optional<Salvage::Found>> Salvage::fetch(const GiveUpRanges& command,
-                                                   AskWritesToLosses::Answer history,
-                                                   uint64_t most_bytes) {
-  WantedKeys wanted(node_.view.layout(), command, history);
-  std::erase_if(history.chunks, [&](const CommittedChunk& chunk) {
-    return chunk.info.kind == ChunkKind::kLoadPart ||
-           !wanted.at(chunk.epoch).overlaps(chunk.info.bounds.at(command.table));
-  });
-  Found found;
-  auto next = std::ranges::find(history.chunks, true, &CommittedChunk::is_unvouched);
-  while (next != history.chunks.end()) {
-    const KeySet keys = wanted.at(next->epoch);
-    Feed some;
-    for (uint64_t bytes = 0; next != history.chunks.end() && bytes < settings_.delivery_bytes &&
-                             wanted.at(next->epoch) == keys;
-         ++next) {
-      bytes += some.chunks.emplace_back(std::move(*next)).info.bytes;
-    }
-    const TableKeys of_table({{command.table, keys.intervals()}});
-    Delivery delivery = co_await node_.fetcher.gather(std::move(some), of_table);
-    for (DeliveredWrite& write : delivery.writes) {
-      if (auto* named = std::get_if<CommittedChunk>(&write.content)) {
-        found.lacking.push_back(std::move(named->info));
-        continue;
-      }
-      found.bytes += std::get<TableBatch>(write.content).batch->byte_size();
-      found.slices.push_back(std::move(write));
-    }
-    if (found.bytes > most_bytes) co_return std::nullopt;
-  }
-  co_return found;
 }
 
 Task<> Salvage::require_lost(std::vector<ChunkInfo> chunks, GiveUpRanges& command,
@@ -159,10 +321,7 @@ Task<> Salvage::require_lost(std::vector<ChunkInfo> chunks, GiveUpRanges& comman
       throw Error(again);
     }
     if (held || gone.contains(holder)) continue;
-    throw Error(ErrorCode::kUnavailable,
-                "{0} does not answer, and may have the only copy of some of the lost ranges' last "
-                "writes. Bring it back or, if its disk is gone for good, add --gone {0}",
-                node_.view.address_of(holder));
+    throw silent_holder_error(node_.view.address_of(holder));
   }
   CW_PROBE("ingest.last_write_lost_too");
 }

@@ -1,14 +1,31 @@
-// Keeps, when ranges are given up, the writes that may have been acknowledged after their loss.
+// Keeps, when ranges are given up, every write to them that can still be read and is known to be
+// its key's last. Nobody knows when the loss was, and writes may have been acknowledged since: a
+// wide one asks no holder, and a holder does not know at once that its files are damaged.
 //
-// Those are the ones that nobody vouched for. No holder can have synced one, so the log still has
-// their chunks. The records that they and all later writes leave are stored anew, and the command
-// that empties the keys commits them too. For the node's thread only.
+// Such a write is in a chunk that the log still has, or in a holder's sound layers above the
+// damaged ones. The records and deletes that they all leave are stored anew, and the command that
+// empties the keys commits them too. For the node's thread only.
 #pragma once
 
 #include "ingest/fetcher.h"
 #include "ingest/intake.h"
+#include "ingest/surviving_records.h"
+#include "storage/remains.h"
 
 namespace chunkwise {
+
+class ReplicaStore;
+
+// The operator's word on what may be done without.
+struct LossAccepted {
+  std::set<NodeId> gone;
+  bool discard_older = false;
+};
+
+struct Salvaged {
+  GiveUpRanges command;
+  SalvageCounts counts;
+};
 
 class Salvage {
  public:
@@ -23,28 +40,27 @@ class Salvage {
   Salvage(Env& env, Neighbours node, const IngestSettings& settings)
       : env_(env), node_(node), settings_(settings) {}
 
+  // As soon as the node has joined.
+  void offer_remains_in(ReplicaStore& store);
+
   // Fills in what the command keeps. If that would not fit in memory, it leaves out its last
-  // losses. A chunk counts as lost only if each of its holders says so or is `gone`, or else this
-  // throws kUnavailable. Throws kStale if it is to be done again.
-  Task<GiveUpRanges> complete(GiveUpRanges command, std::set<NodeId> gone, Time deadline);
+  // losses. A chunk counts as lost only if each of its holders says so or is gone, or else this
+  // throws kUnavailable. Throws kInvalidInput if it needs `discard_older`, and kStale if it is to
+  // be done again.
+  Task<Salvaged> complete(GiveUpRanges command, LossAccepted accepted, Time deadline);
 
  private:
-  struct Found {
-    std::vector<DeliveredWrite> slices;
-    uint64_t bytes = 0;
-    std::vector<ChunkInfo> lacking;
-  };
+  struct ReadRemains;
+  class Search;
 
   Task<AskWritesToLosses::Answer> ask_log(const GiveUpRanges& command, Time deadline);
-  // None if they take more than `most_bytes`.
-  Task<std::optional<Found>> fetch(const GiveUpRanges& command, AskWritesToLosses::Answer history,
-                                   uint64_t most_bytes);
   Task<> require_lost(std::vector<ChunkInfo> chunks, GiveUpRanges& command, std::set<NodeId> gone,
                       Time deadline);
 
   Env& env_;
   Neighbours node_;
   const IngestSettings& settings_;
+  Service service_{env_.rpc()};
 };
 
 }  // namespace chunkwise

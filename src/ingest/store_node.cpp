@@ -135,6 +135,8 @@ struct StoreNode::Parts {
 };
 
 Task<> StoreNode::Parts::start(bool found) {
+  if (found && settings.listen_before_founding > 0s)
+    co_await env.sleep(settings.listen_before_founding);
   while (found) {
     Result<bool> created = co_await attempt(member.bootstrap({}));
     if (created && !*created) {
@@ -168,6 +170,7 @@ Task<> StoreNode::Parts::start(bool found) {
   joined.emplace(*this);
   fetcher.use_own_holder(joined->holder);
   replicas.use_own_host(joined->host);
+  salvage.offer_remains_in(*store);
   ready.set();
   co_await membership.stay_joined();
 }
@@ -293,9 +296,8 @@ Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, C
                              deadline);
 }
 
-Task<GiveUpRanges> StoreNode::keep_last_writes(GiveUpRanges command, std::set<NodeId> gone,
-                                               Time deadline) {
-  return parts_->salvage.complete(std::move(command), std::move(gone), deadline);
+Salvage& StoreNode::salvage() {
+  return parts_->salvage;
 }
 
 Task<LocalRead> StoreNode::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,

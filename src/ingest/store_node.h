@@ -16,11 +16,15 @@
 
 namespace chunkwise {
 
+class Salvage;
+
 struct StoreSettings {
   LogSettings log;
   StorageSettings storage;
   ClusterSettings cluster;
   IngestSettings ingest;
+  // For the leader of a living cluster, which calls out to its seeds. No setting names it.
+  Duration listen_before_founding{};
 
   void declare(Settings& settings);
 };
@@ -80,8 +84,8 @@ class StoreNode {
   // acknowledged. Throws kOutcomeUnknown.
   Task<> wait_for_second_log(Epoch epoch, Time deadline);
 
-  // The log refuses to give up ranges that have unvouched writes without this; see Salvage.
-  Task<GiveUpRanges> keep_last_writes(GiveUpRanges command, std::set<NodeId> gone, Time deadline);
+  // The log refuses to give up ranges that have recent writes, unless this has seen to them.
+  Salvage& salvage();
 
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The
   // keys may span several ranges. Throws kStale if this node cannot serve them (ask another

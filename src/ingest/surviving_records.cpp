@@ -18,6 +18,8 @@ class Record {
     written_ = epoch;
   }
 
+  Epoch written() const { return written_; }
+
   // The last that has the column, or else the put, which then gives a blank.
   const BatchRows& source_of(ColumnIndex column) const {
     for (const BatchRows& version : versions_ | std::views::reverse) {
@@ -39,8 +41,9 @@ class Record {
   Epoch written_;
 };
 
-RecordBatch copy_of(const Record& record, const Schema& schema) {
-  RecordBatch copy = RecordBatch::with_all_columns(schema);
+using Records = absl::btree_map<std::string_view, Record>;
+
+RecordBatch copy_of(const Record& record, RecordBatch copy) {
   for (ColumnData& column : copy.columns) {
     column.append({&record.source_of(column.index), 1});
   }
@@ -48,49 +51,81 @@ RecordBatch copy_of(const Record& record, const Schema& schema) {
   return copy;
 }
 
-}  // namespace
-
-ChunkBatches surviving_records(const TableInfo& table, std::span<const DeliveredWrite> writes) {
-  const Schema& schema = table.schema;
-  std::deque<ColumnBatch> views;
-  absl::btree_map<std::string_view, Record> records;
-  for (const DeliveredWrite& write : writes) {
-    const WriteBatch& batch = *std::get<TableBatch>(write.content).batch;
-    const ColumnBatch& view = views.emplace_back(batch.records().view(schema));
-    for (size_t row = 0; row < batch.size(); ++row) {
-      const auto old = records.find(batch.key(row));
-      const bool has_old = old != records.end();
-      if (batch.is_update()) {
-        if (has_old && !old->second.has_expired(table.expiries, write.epoch))
-          old->second.add(view, row, write.epoch);
-        continue;
-      }
-      if (has_old) records.erase(old);
-      if (!batch.is_delete(row)) records[batch.key(row)].add(view, row, write.epoch);
-    }
+void drop_outdated(Records& records, const CommittedChunk& lost, const KeyInterval& keys,
+                   SalvageCounts& counts) {
+  const auto first = records.lower_bound(keys.begin.bytes);
+  const auto last = keys.end ? records.lower_bound(keys.end->bytes) : records.end();
+  for (const auto& [key, record] : std::ranges::subrange(first, last)) {
+    ++counts.outdated;
+    // Holders vouched for the load after that, so an earlier write was not sent after the loss.
+    counts.beside_load += lost.staged && lost.staged < record.written() ? 1 : 0;
   }
+  records.erase(first, last);
+}
 
-  ChunkBatches batches;
-  RecordBatch page = RecordBatch::with_all_columns(schema);
+void add_pages(ChunkBatches& batches, const TableInfo& table, const Records& records,
+               WriteKind kind) {
+  const Schema& schema = table.schema;
+  const RecordBatch empty = kind == WriteKind::kDelete
+                                ? RecordBatch::with_columns(schema, schema.key)
+                                : RecordBatch::with_all_columns(schema);
+  RecordBatch page = empty;
   const auto end_page = [&] {
     if (page.size == 0) return;
-    WriteKind kind = WriteKind::kPut;
-    for (RecordBatch& piece :
-         split_large_record(schema, std::exchange(page, RecordBatch::with_all_columns(schema)))) {
+    WriteKind next = kind;
+    for (RecordBatch& piece : split_large_record(schema, std::exchange(page, empty))) {
       batches.push_back({table.id, std::make_shared<const WriteBatch>(
-                                       WriteBatch::make_page(schema, std::move(piece), kind))});
-      kind = WriteKind::kUpdate;
+                                       WriteBatch::make_page(schema, std::move(piece), next))});
+      next = WriteKind::kUpdate;
     }
   };
   for (const Record& record : records | std::views::values) {
-    if (record.has_expired(table.expiries, kLastEpoch)) continue;
-    const RecordBatch copy = copy_of(record, schema);
+    const RecordBatch copy = copy_of(record, empty);
     if (page.size == kRecordsInOneBatch || page.byte_size() + copy.byte_size() > kBatchBytes)
       end_page();
     page.append(copy.view(schema), 0, 1);
   }
   end_page();
-  return batches;
+}
+
+}  // namespace
+
+Survivors surviving_records(const TableInfo& table, std::span<const DeliveredWrite> writes) {
+  Survivors left;
+  std::deque<ColumnBatch> views;
+  Records records;
+  Records deletes;
+  for (const DeliveredWrite& write : writes) {
+    if (const auto* lost = std::get_if<CommittedChunk>(&write.content)) {
+      drop_outdated(records, *lost, lost->info.bounds.at(table.id), left.counts);
+      continue;
+    }
+    const WriteBatch& batch = *std::get<TableBatch>(write.content).batch;
+    const ColumnBatch& view = views.emplace_back(batch.records().view(table.schema));
+    for (size_t row = 0; row < batch.size(); ++row) {
+      const std::string_view key = batch.key(row);
+      if (!batch.is_update()) {
+        records.erase(key);
+        deletes.erase(key);
+        (batch.is_delete(row) ? deletes : records)[key].add(view, row, write.epoch);
+      } else if (const auto old = records.find(key); old == records.end()) {
+        left.counts.updates += deletes.contains(key) ? 0 : 1;
+      } else if (!old->second.has_expired(table.expiries, write.epoch)) {
+        old->second.add(view, row, write.epoch);
+      }
+    }
+  }
+  absl::erase_if(records, [&](const auto& each) {
+    return each.second.has_expired(table.expiries, kLastEpoch);
+  });
+  absl::erase_if(deletes, [&](const auto& each) {
+    return each.second.written() <= table.last_purge.snapshot;
+  });
+  left.counts.records = records.size();
+  left.counts.deletes = deletes.size();
+  add_pages(left.batches, table, records, WriteKind::kPut);
+  add_pages(left.batches, table, deletes, WriteKind::kDelete);
+  return left;
 }
 
 }  // namespace chunkwise

@@ -8,6 +8,7 @@ namespace {
 
 // A check that is this quick leaves little for the next, which writers wait for.
 constexpr Duration kQuickCheck = 50ms;
+constexpr Duration kCleanUpTimeout = 1min;
 
 Task<> catch_up(Env& env, const CheckChanges& check) {
   for (Duration last = Duration::max(); true;) {
@@ -30,6 +31,19 @@ Task<> commit_under_hold(Env& env, ClusterClient& client, HoldKeys hold, CheckCh
     if (committed || committed.error().code() != ErrorCode::kStale) co_return committed.take();
     CW_PROBE("jobs.hold_lost");
   }
+}
+
+Task<ChangeOutcome> recall_outcome(ClusterClient& client, ChangeAttempt made, Time deadline) {
+  auto outcome = co_await attempt(client.recall(made, deadline));
+  if (!outcome) throw Error(ErrorCode::kOutcomeUnknown, "{}", outcome.error().what());
+  co_return outcome->value();
+}
+
+void abandon_later(Env& env, ClusterClient& client, TaskGroup& janitor, AbandonLoad load) {
+  janitor.spawn(
+      [&client, load = std::move(load), deadline = env.now() + kCleanUpTimeout]() -> Task<> {
+        co_await attempt(client.submit(load, deadline));
+      });
 }
 
 }  // namespace chunkwise::jobs

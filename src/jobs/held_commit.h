@@ -17,4 +17,10 @@ using CheckedCommit = std::function<Task<>(CheckedEpochs)>;
 Task<> commit_under_hold(Env& env, ClusterClient& client, HoldKeys hold, CheckChanges check,
                          CheckedCommit commit, Time deadline);
 
+// Of a change that has been made. Another attempt may have got there first, with another note.
+Task<ChangeOutcome> recall_outcome(ClusterClient& client, ChangeAttempt made, Time deadline);
+
+// Has a task of `janitor` drop what is still staged.
+void abandon_later(Env& env, ClusterClient& client, TaskGroup& janitor, AbandonLoad load);
+
 }  // namespace chunkwise::jobs

@@ -11,7 +11,6 @@ constexpr uint64_t kDeletesInPage = 500'000;
 // many.
 constexpr uint64_t kRecordsPerLookup = 32;
 constexpr uint64_t kMostLookupBytes = 8 << 20;
-constexpr Duration kCleanUpTimeout = 1min;
 
 KeySet unseen_keys(const Schema& schema, const RecordBatch& records, size_t first,
                    std::set<Key>& seen) {
@@ -40,12 +39,8 @@ IntervalDelete::IntervalDelete(Env& env, StoreNode& store, JobService& jobs, Tas
 
 // It cannot undo a commit, and the change may have been made with another attempt's load.
 IntervalDelete::~IntervalDelete() {
-  if (pages_ == 0) return;
-  janitor_.spawn([&client = store_.client(),
-                  abandon = AbandonLoad{load_, point_.table.id, change_.user},
-                  deadline = env_.now() + kCleanUpTimeout]() -> Task<> {
-    co_await attempt(client.submit(abandon, deadline));
-  });
+  if (pages_ > 0)
+    abandon_later(env_, store_.client(), janitor_, {load_, point_.table.id, change_.user});
 }
 
 Task<ChangeOutcome> IntervalDelete::run(ClientChange change) {
@@ -59,7 +54,7 @@ Task<ChangeOutcome> IntervalDelete::run(ClientChange change) {
   if (pages_ == 0) co_await stage({});
   const auto check = [this]() -> Task<CheckedEpochs> {
     co_await follow_changes();
-    co_return CheckedEpochs{first_.epoch, point_.snapshot.epoch};
+    co_return CheckedEpochs{first_.epoch, point_.snapshot.epoch, /*clears_hold=*/true};
   };
   const auto commit = [&](CheckedEpochs checked) -> Task<> {
     co_await store_.commit_load(load_, pages_, deadline, change_, {}, {}, checked);
@@ -67,10 +62,7 @@ Task<ChangeOutcome> IntervalDelete::run(ClientChange change) {
   co_await commit_under_hold(env_, client, {load_, point_.table.id, keys_}, check, commit,
                              deadline);
   CW_PROBE("jobs.interval_deleted");
-  // Another attempt may have got there first, with another count.
-  auto made = co_await attempt(client.recall(change_.attempt, deadline));
-  if (!made) throw Error(ErrorCode::kOutcomeUnknown, "{}", made.error().what());
-  co_return made->value();
+  co_return co_await recall_outcome(client, change_.attempt, deadline);
 }
 
 Task<> IntervalDelete::follow_changes() {

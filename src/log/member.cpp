@@ -98,7 +98,8 @@ class LogMember::Impl {
       co_await changed_.wait();
     }
     if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
-    if (co_await raft::is_known_to_any(env_, seeds_, settings_)) co_return false;
+    const std::vector<Address> others = referrer_ != nullptr ? referrer_->contacts() : seeds_;
+    if (co_await raft::is_known_to_any(env_, others, settings_)) co_return false;
     if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
     raft_->found(std::move(commands));
     work_.notify();

@@ -30,7 +30,7 @@ class LogMember {
 
   // Creates a log whose only member is this node, and whose epoch 1 holds `commands`. Call it on
   // one node, on an operator's word, and add the others with set_voters. Returns false and does
-  // nothing if this node or a seed knows of a log.
+  // nothing if this node, a seed or a member that it has been told of knows of a log.
   Task<bool> bootstrap(std::vector<Bytes> commands);
 
   // Lets a node outside the log tell others, for whom it is a seed, of the members that `client`

@@ -231,12 +231,13 @@ void run_node(const NodeOptions& options) {
   std::optional stop_signal = env.reactor().wait_for_stop_signal();
   Result<bool> found =
       capture([&] { return options.found && record.begin_founding(env.address()); });
+  // A living cluster's leader calls out to its seeds, and to the nodes that it misses.
+  const Duration listen = 4 * settings.store.cluster.heartbeat_interval;
   if (!found) {
     stop_signal.reset();  // Nothing is spent, so a signal may end the process.
     spdlog::info("this node will create the cluster and stop: {}", found.error().what());
     StoreNode store(env, contacts_of(options), settings.store);
-    // A living cluster's leader calls out to the nodes that it misses.
-    env.run(found_and_stop(env, store, 4 * settings.store.cluster.heartbeat_interval));
+    env.run(found_and_stop(env, store, listen));
     exit_at_once();
   }
   if (options.found && !*found) {
@@ -245,6 +246,12 @@ void run_node(const NodeOptions& options) {
         "it. For a new cluster, make new credentials with `chunkwise init` in an empty folder",
         record.path().string());
   }
+  const auto is_elsewhere = [&](const Address& seed) {
+    return host_of(seed) != host_of(options.address);
+  };
+  if (std::ranges::any_of(options.seeds, is_elsewhere) ||
+      (options.run_together.empty() && options.seeds == std::vector{options.address}))
+    settings.store.listen_before_founding = listen;
   Node node(env, options, settings, *found);
   try {
     env.run(node.run_until_stopped(std::move(*stop_signal), *found));

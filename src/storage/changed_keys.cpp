@@ -57,9 +57,9 @@ void append_changes(RecordBatch& out, const View& view, const ChangedBlock& bloc
 }  // namespace
 
 Page read_changed_keys(const View& view, const KeyInterval& keys, Epoch after, uint64_t max_records,
-                       size_t max_bytes) {
+                       size_t max_bytes, std::span<const ColumnIndex> columns) {
   view.require(keys);
-  Page page{RecordBatch::with_columns(view.schema, view.schema.key)};
+  Page page{RecordBatch::with_columns(view.schema, columns.empty() ? view.schema.key : columns)};
   for (const ChangedBlock& block : changed_blocks(view, keys, after)) {
     const bool is_full = page.records.size >= max_records || page.records.byte_size() >= max_bytes;
     if (is_full && block.begin > keys.begin.bytes) {

@@ -12,7 +12,8 @@ namespace chunkwise {
 //
 // Merges forget what happened through the retention epoch, so the answer counts only if that is
 // later found to be still at most `after`. Throws kCorrupt.
+// With `columns`, it has those of each change in place of its key.
 Page read_changed_keys(const View& view, const KeyInterval& keys, Epoch after, uint64_t max_records,
-                       size_t max_bytes);
+                       size_t max_bytes, std::span<const ColumnIndex> columns = {});
 
 }  // namespace chunkwise

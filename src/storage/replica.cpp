@@ -238,12 +238,11 @@ bool Replica::is_purged(const TableRetention& table) const {
 }
 
 void Replica::note_sweep(const MergeRules& rules, size_t above) {
-  VersionSweep sweep{rules.horizon};
+  Epoch swept = rules.horizon;
   for (const HeldLayer& held : std::span(layers_).last(above)) {
-    sweep.horizon = std::min(sweep.horizon, held.layer.after);
+    swept = std::min(swept, held.layer.after);
   }
-  sweep.tags = {rules.tags.begin(), rules.tags.lower_bound(sweep.horizon)};
-  if (sweep.horizon >= sweep_.horizon) sweep_ = std::move(sweep);
+  if (swept >= sweep_.horizon) sweep_ = rules.sweep(swept);
 }
 
 void Replica::check_readable(const KeyInterval& keys, Epoch snapshot,
@@ -320,6 +319,7 @@ MergeRules Replica::merge_rules(size_t first) const {
     rules.horizon = horizon();
     rules.expiries = expiries_for(*label_.schema, table);
     rules.tags = table.tags;
+    rules.unfilled = table.unfilled.intersect(label_.keys);
   }
   return rules;
 }

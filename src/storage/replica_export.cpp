@@ -37,7 +37,7 @@ Task<> ReplicaExport::merge(MergeRules rules, Semaphore::Permit room) {
   CW_PROBE("storage.purged_on_its_way");
   room_ = std::move(room);
   state_.oldest_snapshot = std::max(state_.oldest_snapshot, rules.horizon);
-  state_.sweep = {rules.horizon, {rules.tags.begin(), rules.tags.lower_bound(rules.horizon)}};
+  state_.sweep = rules.sweep(rules.horizon);
   state_.layers = {merge_->layer()};
 }
 

@@ -18,6 +18,7 @@
 #include "io/settings.h"
 #include "storage/delta_keeper.h"
 #include "storage/manifest_file.h"
+#include "storage/remains.h"
 #include "storage/remnants.h"
 #include "storage/segment_files.h"
 #include "storage/upkeep_budget.h"
@@ -172,6 +173,11 @@ class ReplicaStore {
   // those that have come back. It stages sound parts again, and makes new replicas of remnants and
   // of what the damaged ones had flushed. Do not call keep_remnants_of meanwhile.
   Task<> revive(std::function<void(const Replica&)> on_revived);
+
+  // What the sound layers of damaged replicas say, where no damaged one is newer.
+  Task<std::vector<Remains>> read_remains(RemainsWanted wanted);
+  // The same of a staged part that committed at `epoch`. None if it is damaged.
+  Task<std::vector<Remains>> read_part(RemainsWanted wanted, FileId id, Epoch epoch);
 
   // Whether a save would remove files.
   bool has_unused_files() const { return files_.any_unused(); }

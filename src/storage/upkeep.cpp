@@ -197,7 +197,7 @@ std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   const TableRetention& table = store_.retention_of(replica.label_.table);
   const Epoch horizon = replica.horizon();
   const VersionSweep& sweep = replica.sweep_;
-  const DeadVersions dead{horizon, sweep.keeps_only(table.tags) ? sweep.horizon : Epoch()};
+  const DeadVersions dead{horizon, sweep.keeps_only(table) ? sweep.horizon : Epoch()};
   // Ranges grow alike, so with one threshold all would be rewritten at the same time.
   if (replica.rewrite_share_ == 0) {
     replica.rewrite_share_ = std::lerp(kEarliestShare, 1, store_.env_.random().fraction());

@@ -36,13 +36,15 @@ class VersionFilter {
       is_delete |= version.epoch <= expiry.last_write() && expiry.epoch <= rules_.horizon &&
                    !has_tag_in(rules_.tags, version.epoch, expiry.epoch);
     }
-    if (is_delete && rules_.bottom && version.epoch <= rules_.horizon) {
+    const bool is_remembered = version.is_delete && !rules_.unfilled.empty() &&
+                               rules_.unfilled.contains(Key{Bytes(version.key)});
+    if (is_delete && !is_remembered && rules_.bottom && version.epoch <= rules_.horizon) {
       owed_delete_ = version.epoch;
       return;
     }
     if (owed_delete_) add(version, *std::exchange(owed_delete_, {}), /*is_delete=*/true);
     // Settled versions get epoch 0, which takes no space, unless an expiry could then mistake them.
-    const bool is_settled = rules_.bottom && version.epoch <= oldest_snapshot_;
+    const bool is_settled = rules_.bottom && !is_remembered && version.epoch <= oldest_snapshot_;
     add(version, is_settled && !may_expire ? Epoch{} : version.epoch, is_delete);
   }
 

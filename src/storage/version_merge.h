@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "storage/retention.h"
 #include "storage/segment_writer.h"
 #include "storage/view.h"
 
@@ -21,7 +22,14 @@ struct MergeRules {
   TaggedEpochs tags;  // At least those below the horizon.
   // The result is labelled with `keys`, as the inputs' bounds may be keys that it drops.
   bool spans_keys = false;
+  KeySet unfilled;  // As in TableRetention.
 
+  // What a merge of all layers through `swept` leaves.
+  VersionSweep sweep(Epoch swept) const {
+    VersionSweep left{swept, {tags.begin(), tags.lower_bound(swept)}};
+    if (!unfilled.empty()) left.tags.insert(kDeletesKept);
+    return left;
+  }
   Epoch oldest_snapshot() const {
     return tags.empty() ? horizon : std::min(horizon, *tags.begin());
   }

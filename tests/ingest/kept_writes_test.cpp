@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "ingest/lossy_cluster.h"
-#include "ingest/surviving_records.h"
 
 namespace chunkwise {
 namespace {
@@ -47,9 +46,9 @@ class KeptWrites : public LossyCluster {
   }
 
   GiveUpRanges plan_with_writes(const std::set<NodeId>& gone = {}) {
-    const GiveUpRanges command = plan(gone);
-    return on(
-        7, [&](StoreNode& store, Time end) { return store.keep_last_writes(command, gone, end); });
+    const Salvaged salvaged = salvage(plan(gone), {gone, discard_older});
+    counts = salvaged.counts;
+    return salvaged.command;
   }
 
   // As the route does.
@@ -81,6 +80,18 @@ class KeptWrites : public LossyCluster {
     });
     return decode<AskWritesToLosses::Answer>(reply.bytes).chunks.back().info.holders;
   }
+
+  // Empties the files that the first range's holders have now, while they go on running.
+  void destroy_segments() {
+    for (const size_t index : {1, 2, 3}) {
+      for (const auto& [name, bytes] : machine(index).copy_disk()) {
+        if (name.starts_with("segments/")) machine(index).add_files({{name, ""}});
+      }
+    }
+  }
+
+  bool discard_older = false;
+  SalvageCounts counts;
 };
 
 TEST_P(KeptWrites, AWideWriteAsksNoHolderButAnUpdateDoes) {
@@ -142,6 +153,68 @@ TEST_P(KeptWrites, WhatALostLoadReplacedStaysGone) {
   EXPECT_EQ(first_range(), (Pairs{{2, 1}}));
 }
 
+TEST_P(KeptWrites, WhatALostBatchDeletedStaysGone) {
+  machine(6).pause();  // That holds the trim epoch.
+  write(0, wide(1, 1));
+  const std::vector<NodeId> spared = last_holders();
+  const WriteRequest request{
+      table, {WriterId{2}, 1}, WriteBatch::make(schema, records(wide(1, 0)), WriteKind::kDelete)};
+  on(11, [&](StoreNode& store, Time end) { return store.write(request, end); });
+  std::set<size_t> lost{1, 2, 3};
+  for (const NodeId holder : last_holders()) {
+    lost.insert(index_of(holder));
+  }
+  ASSERT_FALSE(std::ranges::all_of(spared, [&](NodeId id) { return lost.contains(index_of(id)); }));
+  for (const size_t index : lost) {
+    wipe({index});
+  }
+  machine(6).resume();
+  await_loss();
+  simulator.run_for(5s);
+  give_up();
+  EXPECT_EQ(first_range(), Pairs{});
+  EXPECT_GT(counts.outdated, 0U);
+}
+
+TEST_P(KeptWrites, AWriteBesideALostLoadGoesOnlyOnTheOperatorsWord) {
+  machine(6).pause();
+  stage(LoadId{1}, {{1, 2}});
+  write(0, wide(1, 1));
+  commit(LoadId{1});
+  wipe({1, 2, 3});
+  await_loss();
+  machine(6).resume();
+  EXPECT_THAT(error_of([&] { give_up(); }).what(), HasSubstr("add --discard-older"));
+  discard_older = true;
+  give_up();
+  EXPECT_EQ(first_range(), Pairs{});
+}
+
+TEST_P(KeptWrites, WhatHoldersTookBeforeTheyNoticedTheirDamageIsKept) {
+  Pairs old;
+  for (int64_t number = 10; number < 100; ++number) {
+    old[number] = 0;
+  }
+  wait_for_trim(write(0, old));
+  simulator.run_for(5s);
+  destroy_segments();
+  write(0, {{1, 1}});
+  write(0, {{2, 1}});
+  stage(LoadId{1}, {{3, 1}});
+  commit(LoadId{1});
+  const Epoch last = write_as(WriteKind::kDelete, {{2, 0}});
+  if (GetParam() > 2) wait_for_trim(last);
+  write(0, {{4, 1}});
+  for (const size_t index : {1, 2, 3}) {
+    machine(index).crash();
+    machine(index).start();
+  }
+  await_loss();
+  give_up();
+  EXPECT_EQ(first_range(), (Pairs{{1, 1}, {3, 1}, {4, 1}}));
+  EXPECT_EQ(counts.deletes, 1U);
+}
+
 TEST_P(KeptWrites, GivingUpWaitsForSilentHoldersOfAWrite) {
   for (const size_t index : {1, 2, 3}) {
     machine(index).crash();
@@ -154,8 +227,12 @@ TEST_P(KeptWrites, GivingUpWaitsForSilentHoldersOfAWrite) {
   GiveUpRanges command{table, {{range_at(0).id, range_at(0).version, KeySet(range_at(0).keys)}}};
   const auto complete = [&](const std::set<NodeId>& gone) {
     return on(
-        0, [&](StoreNode& store, Time end) { return store.keep_last_writes(command, gone, end); },
-        30s);
+               0,
+               [&](StoreNode& store, Time end) {
+                 return store.salvage().complete(command, {gone}, end);
+               },
+               30s)
+        .command;
   };
   EXPECT_THAT(error_of([&] { complete({}); }).what(), HasSubstr("add --gone"));
   EXPECT_TRUE(complete({holders.begin(), holders.end()}).kept.empty());
@@ -263,8 +340,12 @@ TEST(SurvivingRecords, AreWhatPutsUpdatesDeletesAndExpiriesLeave) {
   add(6, kUpdate, 5, int64_t{205}, {});
   add(6, kPut, 8, int64_t{50}, std::string_view("late"));
 
-  const ChunkBatches batches = surviving_records(table, writes);
-  ASSERT_EQ(batches.size(), 1U);
+  const auto [batches, counts] = surviving_records(table, writes);
+  ASSERT_EQ(batches.size(), 2U);
+  EXPECT_EQ(std::tuple(counts.records, counts.deletes, counts.updates), std::tuple(4U, 1U, 1U));
+  EXPECT_TRUE(batches[1].batch->is_delete(0));
+  table.last_purge = {Epoch{3}, Epoch{2}};
+  EXPECT_EQ(surviving_records(table, writes).batches.size(), 1U);
   const ColumnBatch view = batches[0].batch->records().view(table.schema);
   std::vector<std::tuple<int64_t, int64_t, Field>> rows;
   for (size_t row = 0; row < view.size; ++row) {

@@ -3,6 +3,7 @@
 
 #include "cluster/replicas/replica_calls.h"
 #include "ingest/loss_finder.h"
+#include "ingest/salvage.h"
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {
@@ -52,6 +53,12 @@ class LossyCluster : public TestCluster, public testing::WithParamInterface<uint
 
   GiveUpRanges plan(const std::set<NodeId>& gone = {}) {
     return plan_giving_up(node(0).view(), table, find(), gone);
+  }
+
+  Salvaged salvage(const GiveUpRanges& command, const LossAccepted& accepted = {}) {
+    return on(7, [&](StoreNode& store, Time end) {
+      return store.salvage().complete(command, accepted, end);
+    });
   }
 
   void stage(LoadId load, const Pairs& pairs) {

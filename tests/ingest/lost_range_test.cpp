@@ -235,7 +235,7 @@ TEST_P(LostRange, CanBeGivenUpWhenItsOnlyLoadWasNotYetTrimmed) {
   wipe({1, 2, 3});
   expect_lost(1);
   EXPECT_FALSE(find().at(0).older);
-  submit(plan());
+  submit(salvage(plan()).command);
   const Epoch epoch = write(7, {{102, 2}});
   expect_soon(epoch, {{1, 1}, {102, 2}});
   wait_for_trim(epoch);
@@ -251,7 +251,7 @@ TEST_P(LostRange, SaysSoIfOnlyItsLaterWritesAreLost) {
   }
   expect_lost(1);
   EXPECT_EQ(find().at(0).older, loaded.previous());
-  expect_soon(submit(plan()), {{1, 1}, {201, 1}});
+  expect_soon(submit(salvage(plan()).command), {{1, 1}, {201, 1}});
 }
 
 TEST_P(LostRange, LosesOnlyTheKeysThatNoHolderHas) {

@@ -184,8 +184,9 @@ TEST(Conflicts, GivingUpKeysRefusesOnlyASaveThatReachesThem) {
     const RecordBatch record = cluster.records({account}, 0, 0);
     append_key(key.bytes, cluster.schema, record.view(cluster.schema), 0);
     const Range& range = cluster.layout().range_at(cluster.table, key);
-    const GiveUpRanges command{
-        cluster.table, {{range.id, range.version, KeySet(KeyInterval{key, key.successor()})}}};
+    GiveUpRanges command{cluster.table,
+                         {{range.id, range.version, KeySet(KeyInterval{key, key.successor()})}}};
+    command.checked = kLastEpoch;  // It keeps nothing.
     co_await cluster.node(0).store.client().submit(command, cluster.soon(0));
   };
   EXPECT_EQ(cluster.refusal([&] { return give_up(151); }), "");

@@ -138,7 +138,7 @@ def test_a_new_first_machine_takes_no_change_on_the_word_of_its_own_nodes(fleet,
         with chunkwise.connect(node["address"], token=token) as db:
             with pytest.raises(chunkwise.Unavailable, match="takes no change until a second node"):
                 db.create_table("t", {"id": "int"}, "id", timeout=2)
-    fleet.start(HOSTS[1])
+    fleet.start(*seeds[1:] or HOSTS[1:2])
     fleet.write(1)
 
 

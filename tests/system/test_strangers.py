@@ -1,11 +1,13 @@
 """A client passes over a node of another cluster that has taken one of its addresses."""
 
 import contextlib
+import http.client
 import socket
 import subprocess
 import threading
 
 import pytest
+from scripted_issuer import Issuer
 
 import chunkwise
 from chunkwise.command import find_program
@@ -102,3 +104,59 @@ def test_the_command(shared_cluster, table, stranger, port, tmp_path):
     assert len(mine) == 20
     assert_it_was_met_but_sent_no_data(port, stranger)
     assert "token is wrong" in run("wrong", "count", mine.name).stderr
+
+
+@pytest.fixture
+def twins(start_cluster):
+    """The addresses of two clusters with a table t, and a token that both take."""
+    issuer = Issuer()
+    token = issuer.token("ann@example.com")
+    settings = dict(node_memory_bytes="400M", workers=1) | issuer.settings
+    clusters = [start_cluster(1, **settings) for _ in range(2)]
+    for cluster in clusters:
+        cluster.connect().create_table("t", {"id": "int"}, "id")
+        cluster.command("user", "add", "ann@example.com", "--admin")
+    yield [cluster.nodes[0]["address"] for cluster in clusters], token
+    issuer.shutdown()
+
+
+def test_a_client_keeps_to_its_cluster_though_another_takes_its_token(twins, port, tmp_path):
+    (own, other), token = twins
+    (tmp_path / "a.csv").write_text("id\n1\n")
+    port.lead_to(own)
+    with chunkwise.connect(port.address, token=token) as db:
+        for _ in range(4):
+            table = db.table("t")
+            port.lead_to(other)
+            db.table("t").write([{"id": 0}])
+            table.load(tmp_path / "a.csv")
+            db.tables()
+    with chunkwise.connect(own, token=token) as db:
+        assert len(db.table("t")) == 2
+    assert_it_was_met_but_sent_no_data(port, other)
+
+
+def test_a_node_refuses_a_request_for_another_cluster(twins):
+    (own, other), token = twins
+
+    def send(address, method, path, **headers):
+        with contextlib.closing(http.client.HTTPConnection(address)) as link:
+            link.request(method, path, None, {"Authorization": f"Bearer {token}", **headers})
+            response = link.getresponse()
+            return response.status, response.getheader("Chunkwise-Cluster")
+
+    name = {"Chunkwise-Cluster": send(own, "GET", "/health")[1]}
+    assert send(other, "DELETE", "/v1/tables/t", **name)[0] == 421
+    assert send(other, "GET", "/v1/tables/t")[0] == 200
+    assert send(own, "DELETE", "/v1/tables/t", **name)[0] == 200
+
+
+def test_addresses_of_two_clusters_stop_a_client_and_the_command(twins):
+    addresses, token = twins
+    with pytest.raises(chunkwise.InvalidInput, match="different clusters"):
+        chunkwise.connect(addresses, token=token)
+    line = [find_program(), "drop", "t", f"--address={','.join(addresses)}", f"--token={token}"]
+    assert "different clusters" in subprocess.run(line, capture_output=True, text=True).stderr
+    for address in addresses:
+        with chunkwise.connect(address, token=token) as db:
+            assert len(db.tables()) == 1

@@ -34,7 +34,7 @@ SeedWait::SeedWait(Env& env, const ClusterView& view, const Admission& admission
 }
 
 Task<> SeedWait::wait(Time deadline) {
-  while (view_.layout().tables().empty()) {
+  while (!view_.layout().is_confirmed()) {
     const std::string awaited = co_await reason();
     if (awaited.empty()) break;
     if (env_.now() + kPause >= deadline) throw Error(ErrorCode::kUnavailable, "{}", awaited);
@@ -70,7 +70,7 @@ Task<> SeedWait::identify(Address seed) {
 
 std::string SeedWait::judge(const std::vector<Address>& seeds) const {
   const Layout& layout = view_.layout();
-  if (seeds.empty() || !layout.tables().empty()) return "";
+  if (seeds.empty() || layout.is_confirmed()) return "";
   const NodeInfo& founder = founder_of(layout);
   const auto is_founders = [&](const Address& node) {
     return node == founder.address ||
@@ -89,16 +89,26 @@ std::string SeedWait::judge(const std::vector<Address>& seeds) const {
     if (!is_founders(seed)) (is_on_its_machine(seed) ? near : far).push_back(seed);
   }
   // Only where no seed is on another machine is the cluster meant to be on this one.
-  const std::vector<Address>& wanted = far.empty() ? near : far;
+  std::vector<Address> wanted = far.empty() ? near : far;
   const auto has_joined = [&](const Address& seed) { return layout.node_at(seed) != nullptr; };
   if (wanted.empty() ? !std::ranges::all_of(nodes, is_founders, &NodeInfo::address)
-                     : std::ranges::any_of(wanted, has_joined)) {
+                     : far.empty() && std::ranges::any_of(near, has_joined)) {
     return "";
+  }
+  // One that has joined may have been set up again too, and a silent one may know better.
+  if (std::erase_if(wanted, has_joined) > 0) {
+    if (wanted.empty()) return "";
+    return fmt::format(
+        "this cluster is new, and takes no change until all its founder's seeds have joined it, as "
+        "an older cluster may be down. Start {}, or restart {} without those that are gone for "
+        "good",
+        fmt::join(wanted, " and "), founder.address);
   }
   return fmt::format(
       "this cluster is new, and takes no change until a second node has joined it, as an older "
       "cluster may be down. Start {}. A cluster of one node or machine has no seeds",
-      wanted.empty() ? "another machine" : fmt::format("{}", fmt::join(wanted, " or ")));
+      wanted.empty() ? "another machine"
+                     : fmt::format("{}", fmt::join(wanted, far.empty() ? " or " : " and ")));
 }
 
 }  // namespace chunkwise

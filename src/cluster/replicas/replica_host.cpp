@@ -46,7 +46,8 @@ void ReplicaHost::note(const LayoutChange* change) {
   if (change != nullptr) {
     tables_changed_ |= !change->tables.empty() || !change->removed_tables.empty() ||
                        !change->tags.empty() || !change->removed_tags.empty() ||
-                       !change->leased.empty();
+                       !change->leased.empty() || !change->emptyings.empty() ||
+                       !change->clearings.empty();
     tables_removed_ |= !change->removed_tables.empty();
     for (const RangeId id : change->removed_ranges) {
       if (view_.layout().range(id) != nullptr) continue;
@@ -258,11 +259,13 @@ void ReplicaHost::follow_tables() {
                         table.expiries_since,
                         {},
                         table.last_purge.snapshot,
-                        view_.layout().oldest_snapshot(id, kNotLeased)};
+                        view_.layout().oldest_snapshot(id, kNotLeased),
+                        view_.layout().unfilled_keys(id)};
     for (const auto& [name, tag] : view_.layout().tags()) {
       if (tag.snapshot >= table.created && tag.keeps(table)) kept.tags.insert(tag.snapshot);
     }
-    if (!kept.expiries.empty() || !kept.tags.empty() || kept.purged || kept.leased != kNotLeased)
+    if (!kept.expiries.empty() || !kept.tags.empty() || kept.purged || kept.leased != kNotLeased ||
+        !kept.unfilled.empty())
       tables[id] = std::move(kept);
     widen(table);
   }

@@ -445,8 +445,13 @@ struct HoldKeys {
 struct CheckedEpochs {
   Epoch after;
   Epoch through;
+  bool clears_hold = false;  // The load deletes all of the keys that it holds.
 
-  CW_FIELDS(after, through)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(after, through);
+    if (archive.format() >= format_of_protocol(kProtocolOf07)) archive(clears_hold);
+  }
 };
 
 // FinishLoad, but it gets kStale unless the load's hold covers all the epochs that were not

@@ -15,6 +15,7 @@ class KeyHolds {
   void take(const HoldKeys& hold, Epoch epoch);
   // Whether the load has had its hold without a break since `epoch`, or longer.
   bool has_stood_since(LoadId load, Epoch epoch) const;
+  const KeyInterval& keys_of(LoadId load) const { return holds_.at(load).keys; }
   // Whether the chunk may have held keys of this table.
   bool meet(TableId table, const ChunkInfo& chunk) const;
 

@@ -384,7 +384,10 @@ void ClusterState::run(const CommitNextLoad& next, CommandResult& result) {
 
 void ClusterState::run(const FinishLoad& finish, CommandResult& result) {
   if (finish.publish) publication(*finish.publish);  // For its refusal.
+  const Load* load = writes_.loads.find(finish.commit.load, {});
+  const bool replaces_all = finish.fence.writes && (load == nullptr || !load->committed);
   finish_load(finish, result);
+  if (replaces_all) note_clearing({finish.table});
   if (finish.publish) run(*finish.publish, result);
 }
 
@@ -394,7 +397,8 @@ void ClusterState::run(const HoldKeys& hold, CommandResult& /*result*/) {
 }
 
 void ClusterState::run(const FinishCheckedLoad& finish, CommandResult& result) {
-  const auto& [after, through] = finish.checked;
+  const auto& [after, through, clears_hold] = finish.checked;
+  std::optional<Clearing> clearing;
   const LoadId id = finish.finish.commit.load;
   if (const Load* load = writes_.loads.find(id, {}); load != nullptr && !load->closed) {
     require_unexpired(load->table, after);
@@ -404,8 +408,10 @@ void ClusterState::run(const FinishCheckedLoad& finish, CommandResult& result) {
     if (!holds_.has_stood_since(id, through)) {
       throw Error(ErrorCode::kStale, "the table has changed since the load's keys were checked");
     }
+    if (clears_hold) clearing = {load->table, holds_.keys_of(id)};
   }
   run(finish.finish, result);
+  if (clearing) note_clearing(std::move(*clearing));
 }
 
 void ClusterState::run(const UnlessHeld& patient, CommandResult& result) {

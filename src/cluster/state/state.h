@@ -291,6 +291,7 @@ class ClusterState final : public StateMachine {
   void require_nothing_missed(const GiveUpRanges& give_up) const;
   bool meets_emptying(const CommitChunk& commit) const;
   void commit_kept();
+  void note_clearing(Clearing clearing);
   bool is_parked(const TableKeys& keys, Epoch after) const;
   void check_trim(const Trim& trim) const;
   Epoch safe_trim_epoch(const Trim& trim) const;

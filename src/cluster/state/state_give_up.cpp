@@ -1,4 +1,4 @@
-// Giving up ranges, and keeping the writes to them that nobody vouched for; see ingest/salvage.h.
+// Giving up ranges, and keeping their last writes; see ingest/salvage.h.
 #include "base/probe.h"
 #include "cluster/state/state.h"
 
@@ -46,17 +46,20 @@ AskWritesToLosses::Answer ClusterState::answer(const AskWritesToLosses& ask) con
 void ClusterState::require_nothing_missed(const GiveUpRanges& give_up) const {
   const LostKeys lost(give_up.table, give_up.losses);
   const bool keeps_some = !give_up.kept.empty();
+  const bool keeps_all = layout_.protocol() >= kProtocolOf07;
   const auto is_missed = [&](const CommittedChunk& chunk) {
-    return (chunk.is_unvouched || keeps_some) && lost.may_be_in(chunk.info);
+    return (keeps_all || chunk.is_unvouched || keeps_some) && lost.may_be_in(chunk.info);
   };
+  const TableInfo& table = *layout_.table(give_up.table);
   const auto is_trimmed = [&](const GiveUpRanges::Loss& loss) {
     return layout_.range(loss.range)->oldest_replica(horizon().trim) > give_up.checked;
   };
   const auto since =
       std::ranges::upper_bound(writes_.chunks, give_up.checked, {}, &CommittedChunk::epoch);
   if (std::any_of(since, writes_.chunks.end(), is_missed) ||
-      (keeps_some && (std::ranges::any_of(give_up.losses, is_trimmed) ||
-                      layout_.table(give_up.table)->last_expiry() > give_up.checked)) ||
+      (keeps_some &&
+       (std::ranges::any_of(give_up.losses, is_trimmed) || table.last_expiry() > give_up.checked ||
+        (keeps_all && table.last_purge.epoch > give_up.checked))) ||
       std::ranges::any_of(give_up.kept, std::bind_front(&ClusterState::is_too_late, this))) {
     CW_PROBE("cluster.give_up_overtaken");
     throw Error(ErrorCode::kStale, "the lost ranges have been written to since they were read");
@@ -81,12 +84,21 @@ bool ClusterState::meets_emptying(const CommitChunk& commit) const {
   for (const Emptying& emptying : layout_.emptyings() | std::views::reverse) {
     if (emptying.epoch < epoch()) break;
     const auto bounds = commit.chunk.bounds.find(emptying.table);
-    if ((commit.is_unvouched || emptying.keeps_some) && bounds != commit.chunk.bounds.end() &&
+    const bool must_stay =
+        layout_.protocol() >= kProtocolOf07 || commit.is_unvouched || emptying.keeps_some;
+    if (must_stay && bounds != commit.chunk.bounds.end() &&
         emptying.keys.overlaps(bounds->second)) {
       return true;
     }
   }
   return false;
+}
+
+// A hold must end too, as the delete may have had no records to end it with.
+void ClusterState::note_clearing(Clearing clearing) {
+  if (!layout_.unfilled_keys(clearing.table).overlaps(clearing.keys)) return;
+  holds_.end_all_of(clearing.table);
+  change_layout({.clearings = {std::move(clearing)}});
 }
 
 void ClusterState::commit_kept() {
@@ -95,7 +107,7 @@ void ClusterState::commit_kept() {
     if (layout_.table(table) == nullptr) continue;
     CW_PROBE("cluster.lost_writes_kept");
     holds_.end_those_met(table, chunk.info);
-    note_write(table, /*is_load=*/false, /*may_delete=*/false);
+    note_write(table, /*is_load=*/false, /*may_delete=*/layout_.protocol() >= kProtocolOf07);
     writes_.horizon.untrimmed_bytes += chunk.info.bytes;
     writes_.chunks.push_back(std::move(chunk));
   }

@@ -112,7 +112,7 @@ Result<HttpResponse> ApiClient::try_once(const HttpRequest& request, Duration si
 
 Task<> ApiClient::greet(const HttpRequest& request) {
   // At first, only the token can tell the cluster.
-  const bool tries_token = !cluster_ && request.method != "GET";
+  const bool tries_token = !knows_cluster() && request.method != "GET";
   const HttpRequest greeting = make_request("GET", tries_token ? "/v1/node?timeout=2" : "/health");
   const Address& node = nodes_[current_];
   HttpResponse response;
@@ -130,18 +130,32 @@ Task<> ApiClient::greet(const HttpRequest& request) {
 }
 
 void ApiClient::recognise(const HttpRequest& request, const HttpResponse& response) {
-  const std::string_view named = response.header("chunkwise-cluster");
-  if ((response.status == 200 || response.status == 403) && request.target.starts_with("/v1/")) {
-    if (!cluster_ || !named.empty()) cluster_ = named;
-  } else if (cluster_ && named != *cluster_ &&
-             (response.status == 401 || (!named.empty() && !cluster_->empty()))) {
+  const std::string_view named = cluster_named_in(response);
+  if ((response.status == 200 || response.status == 403) && request.target.starts_with("/v1/"))
+    cluster_->learn(named);
+  // Release 0.5 gives no name.
+  if (!may_be_one_cluster(cluster_->name(), named) ||
+      (knows_cluster() && named.empty() && response.status == 401)) {
     throw Error(ErrorCode::kStale, "{} is a node of another cluster", nodes_[current_]);
   }
 }
 
+std::string ApiClient::find_cluster() {
+  const auto get = [this](Address node, std::string target) -> Task<HttpResponse> {
+    HttpConnection connection(
+        co_await with_timeout(kConnectTimeout, Stream::connect(reactor_, node, credentials_.tls)));
+    co_return co_await connection.exchange(make_request("GET", std::move(target)), kConnectTimeout);
+  };
+  std::optional<Result<std::string>> name;
+  reactor_.run(scheduler_, as_task([&]() -> Task<> {
+                 name.emplace(co_await attempt(find_cluster_at(nodes_, get)));
+               }));
+  return name->take();
+}
+
 Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration silence) {
   is_settled_ = false;
-  if (!connection_ || (!cluster_ && request.method != "GET")) co_await greet(request);
+  if (!connection_ || (!knows_cluster() && request.method != "GET")) co_await greet(request);
   Completions<HttpResponse> race;
   race.add(connection_->exchange(request, silence, [this](std::string_view body) {
     heard_at_ = scheduler_.now();
@@ -196,6 +210,7 @@ Task<HttpResponse> ApiClient::throw_if_in_vain(std::string label) {
 }
 
 HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_change) {
+  if (nodes_.size() > 1) cluster_->learn_once([this] { return find_cluster(); });
   Time deadline = scheduler_.now() + patience_;
   size_t silent_nodes = 0;
   size_t unanswered_attempts = 0;
@@ -206,6 +221,7 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
   doubts_ = {};
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
     request.headers[kAttemptHeader] = fmt::format("{}.{}", call, attempts++);
+    if (knows_cluster()) request.headers[kClusterHeader] = cluster_->name();
     doubts_.ended_attempt = false;
     const Time sent = heard_at_ = scheduler_.now();
     Result<HttpResponse> response = try_once(request, silence);
@@ -216,9 +232,9 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
     const bool unanswered = code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable ||
                             code == ErrorCode::kOutcomeUnknown;
     // Until one has taken the token, a node that does not may be of another cluster.
-    const bool is_denied = code == ErrorCode::kDenied && !cluster_;
+    const bool is_denied = code == ErrorCode::kDenied && !knows_cluster();
     if (is_denied) denial = error;
-    if (denial && !cluster_ && attempts >= nodes_.size()) throw Error(*denial);
+    if (denial && !knows_cluster() && attempts >= nodes_.size()) throw Error(*denial);
     const bool unreached = code == ErrorCode::kStale || is_denied;
     if (is_settled_) return response.take();
     if (!unanswered && !unreached && code != ErrorCode::kUnavailable) {

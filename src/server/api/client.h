@@ -3,6 +3,7 @@
 #pragma once
 
 #include "io/real/credentials.h"
+#include "server/api/cluster_name.h"
 #include "server/api/json.h"
 
 namespace chunkwise {
@@ -26,6 +27,9 @@ class ApiClient {
                            std::string_view type, std::optional<Duration> silence = std::nullopt);
   Json change(std::string method, std::string target, const Json& body = nullptr);
   Json write(const std::string& path, Bytes body, std::string_view type);
+
+  // So that a command keeps to one cluster, however many clients it has.
+  void share_cluster(std::shared_ptr<KnownCluster> cluster) { cluster_ = std::move(cluster); }
 
   // The next call goes to another node. False once every node has had its turn.
   bool move_on();
@@ -52,10 +56,12 @@ class ApiClient {
                            std::string_view type = kJsonType) const;
   // After a failure, the next call goes to the next node.
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
+  std::string find_cluster();
+  bool knows_cluster() const { return !cluster_->name().empty(); }
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
   // Comes first on each connection, so that no other cluster's node is sent `request`.
   Task<> greet(const HttpRequest& request);
-  // Throws kStale if it comes from another cluster than the one that has taken the token.
+  // Throws kStale if it comes from another cluster than its own.
   void recognise(const HttpRequest& request, const HttpResponse& response);
   // Throws if the node is silent, or cannot reach the commit log.
   Task<bool> node_has(size_t node, std::string attempt);
@@ -72,7 +78,7 @@ class ApiClient {
   uint64_t sequence_ = 0;
   size_t current_ = 0;
   size_t moves_ = 0;
-  std::optional<std::string> cluster_;  // That took the token. Release 0.5 gives no name.
+  std::shared_ptr<KnownCluster> cluster_ = std::make_shared<KnownCluster>();
   bool has_been_answered_ = false;
   bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
   bool is_final_ = false;    // And for all later ones.

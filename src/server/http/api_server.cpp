@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "server/api/cluster_name.h"
 #include "server/http/refusals.h"
 #include "server/routes/routes.h"
 
@@ -116,6 +117,11 @@ Json event_of(const ApiRoute& route, const ApiCall& call, unsigned status) {
   return event;
 }
 
+bool works_without_log(const ApiRoute& route) {
+  constexpr std::array kHandlers{routes::status, routes::node_counters, routes::trust_disks};
+  return route.need == Need::kNothing || std::ranges::count(kHandlers, route.handler) > 0;
+}
+
 }  // namespace
 
 ApiServer::ApiServer(RealEnv& env, StoreNode& store, JobService& jobs,
@@ -159,7 +165,8 @@ Task<> ApiServer::serve_requests(HttpConnection& connection, ClientPool::Client&
       spdlog::error("a request failed: {}", error.what());
       response = error_response(Error(ErrorCode::kInternal, "{}", error.what()));
     }
-    response.headers["chunkwise-cluster"] = fmt::format("{:016x}", context_.env.cluster_id());
+    response.headers[context_.joined ? kClusterHeader : kJoiningHeader] =
+        routes::cluster_name(context_);
     client.hold(response.size());
     const std::shared_ptr<void> kept = std::move(response.kept);
     co_await connection.respond(std::move(response));
@@ -174,6 +181,12 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
   const auto label = context_.attempts.emplace(request.header("chunkwise-attempt"));
   const absl::Cleanup answered = [&] { context_.attempts.erase(label); };
   if (request.method == "HEAD") request.method = "GET";  // The connection leaves out the body.
+  if (!may_be_one_cluster(request.header(kClusterHeader), routes::cluster_name(context_))) {
+    const Error misdirected(
+        ErrorCode::kInvalidInput, "{} is a node of cluster {}, and the request is for {:.40}",
+        context_.env.address(), routes::cluster_name(context_), request.header(kClusterHeader));
+    co_return error_response(misdirected, 421);
+  }
   auto [route, subject, status] = find_route(request);
   if (route == nullptr) {
     const Error unknown(ErrorCode::kInvalidInput, "the API has no {} {}", request.method,
@@ -235,6 +248,14 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
 
 Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
   HttpConnection& connection = call.connection;
+  // Until then it cannot tell whether the request is for the founding that it will join.
+  if (const std::string_view named = call.request.header(kClusterHeader);
+      !context_.joined && !named.empty() && !works_without_log(route)) {
+    co_await until(call.deadline(), context_.store.ready());
+    call.require_joined();
+    if (!may_be_one_cluster(named, routes::cluster_name(context_)))
+      throw Error(ErrorCode::kUnavailable, "{} has joined another cluster", context_.env.address());
+  }
   if (route.need == Need::kLastKnownUser && connection.body_size() == 0 &&
       co_await context_.access.is_in_doubt(call.request.header("authorization"))) {
     co_return;

@@ -128,6 +128,13 @@ std::string trouble_of(const ApiContext& context, bool reaches_log) {
 
 }  // namespace
 
+std::string cluster_name(const ApiContext& context) {
+  const std::string secret = fmt::format("{:016x}", context.env.cluster_id());
+  if (!context.joined) return secret + "-";
+  const uint64_t founding = context.store.view().layout().founding();
+  return founding == 0 ? secret : fmt::format("{}-{:016x}", secret, founding);
+}
+
 Task<HttpResponse> health(ApiCall& call) {
   call.require_joined();
   // Restarting this node would not bring a range back, so it is healthy all the same.
@@ -175,7 +182,7 @@ Task<HttpResponse> status(ApiCall& call) {
   const Json tags = co_await describe_tags(call.context);
   const ClusterView& view = store.view();
   const auto can_store = [&](const NodeInfo& node) { return view.can_store(node.id); };
-  Listing listing(call, {{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
+  Listing listing(call, {{"cluster", cluster_name(call.context)},
                          {"serving", cannot_tell ? Json() : Json(serving)},
                          {"trouble", serving ? "" : trouble_of(call.context, newest.ok())},
                          {"user", call.user},

@@ -1,8 +1,10 @@
-// Listing a table's ranges that have no copy left, and giving them up.
+// Listing a table's ranges that have no copy left, giving them up, and refilling them.
 
 #include <fmt/ranges.h>
 
 #include "ingest/loss_finder.h"
+#include "ingest/salvage.h"
+#include "jobs/refill.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -61,9 +63,10 @@ Json describe_losses(const Layout& layout, TableId table, std::span<const RangeL
                       fmt::join(addresses_of(layout, loss.parts_on), " and ")));
     }
     if (!loss.remains_on.empty()) {
-      notes.push_back(fmt::format(
-          "Damaged, unreadable or outdated files of it may be on {}. Giving it up deletes them",
-          fmt::join(addresses_of(layout, loss.remains_on), " and ")));
+      notes.push_back(
+          fmt::format("Damaged, unreadable or outdated files of it may be on {}. Giving it up "
+                      "keeps only their newest records that can be read",
+                      fmt::join(addresses_of(layout, loss.remains_on), " and ")));
     }
     json.push_back({{"range", loss.range.value},
                     {"keys", describe_keys(layout, table, loss.keys)},
@@ -86,6 +89,15 @@ std::set<NodeId> nodes_at(const Layout& layout, const std::vector<std::string>& 
   return nodes;
 }
 
+uint64_t as_note(const SalvageCounts& counts) {
+  const auto capped = [](uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); };
+  return capped(counts.outdated + counts.updates) << 32 | capped(counts.records);
+}
+
+Json describe_note(uint64_t note) {
+  return {{"records", note & UINT32_MAX}, {"left_out", note >> 32}};
+}
+
 }  // namespace
 
 Task<HttpResponse> list_lost_ranges(ApiCall& call) {
@@ -105,10 +117,12 @@ Task<HttpResponse> give_up_ranges(ApiCall& call) {
   const std::vector<Address> addresses = body.texts("gone").value_or(std::vector<Address>());
   ClusterView& view = call.context.store.view();
   std::vector<RangeLoss> left;
+  // The note is for a retry, which may reach a node of 0.6 for as long as those can run.
+  const bool notes_counts = protocol_in_force() >= kProtocolOf07;
   const ChangeOutcome outcome =
       co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
         const TableId table = (co_await call.table_for(change)).id;
-        change.note = table.value;
+        change.note = notes_counts ? 0 : table.value;
         const std::set<NodeId> gone = nodes_at(view.layout(), addresses);
         std::vector<RangeLoss> losses;
         left.clear();
@@ -119,8 +133,9 @@ Task<HttpResponse> give_up_ranges(ApiCall& call) {
         }
         std::optional<Command> command;
         if (!losses.empty()) {
-          GiveUpRanges give_up = co_await call.context.store.keep_last_writes(
-              plan_giving_up(view, table, losses, gone), gone, call.deadline());
+          auto [give_up, kept] = co_await call.context.store.salvage().complete(
+              plan_giving_up(view, table, losses, gone), {gone, discard_older}, call.deadline());
+          if (notes_counts) change.note = as_note(kept);
           left.insert(left.end(), losses.begin() + std::ssize(give_up.losses), losses.end());
           command = std::move(give_up);
         }
@@ -131,19 +146,48 @@ Task<HttpResponse> give_up_ranges(ApiCall& call) {
                 call.context.env.address());
   }
   // From the layout, so that a retry gets the first answer.
-  const TableId table{outcome.note};
+  const TableInfo* const named = view.layout().table_named(call.subject);
+  const TableId table = named != nullptr ? named->id : TableId();
   std::vector<KeyInterval> emptied;
   Epoch snapshot = outcome.epoch;
+  Json kept;
   for (const Emptying& emptying : view.layout().emptyings()) {
     if (emptying.epoch != outcome.epoch || emptying.table != table) continue;
     std::ranges::copy(emptying.keys.intervals(), std::back_inserter(emptied));
     snapshot = std::max(snapshot, emptying.first_snapshot());
+    if (emptying.keeps_some) kept = Json::object();
   }
+  if (notes_counts && !emptied.empty()) kept = describe_note(outcome.note);
   co_await until(call.deadline(), view.reach(snapshot));
   co_return json_response(
       {{"snapshot", snapshot.value},
        {"emptied", describe_keys(view.layout(), table, KeySet(std::move(emptied)))},
+       {"kept", kept},
        {"lost", describe_losses(view.layout(), table, left)}});
+}
+
+Task<HttpResponse> refill(ApiCall& call) {
+  const std::string from = call.json_body({"from"}).text("from");
+  ApiContext& context = call.context;
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        const TableInfo table = co_await call.table_for(change);
+        ReadPoint target = co_await call.open_table();
+        if (target.table.id != table.id) throw table_dropped_error();
+        target.deadline = call.deadline();
+        co_await context.store.client().reach(target.snapshot.epoch, target.deadline);
+        ReadPoint source = target;
+        source.table = co_await context.store.client().find_table(from, target.deadline);
+        co_await context.access.require(call.user, Right::kRead, source.table, target.deadline);
+        require_table_at(source.table, source.snapshot.epoch);
+        context.missed_purges.require_done(source.table);
+        call.audited_tables = {{"from", from}};
+        jobs::Refill refill(context.env, context.store, context.jobs, context.janitor,
+                            std::move(target), std::move(source));
+        co_return co_await refill.run(change);
+      });
+  co_return co_await call.acknowledge(as_task([&]() -> Task<Epoch> { co_return outcome.epoch; }),
+                                      {{"records", outcome.note}});
 }
 
 }  // namespace chunkwise::routes

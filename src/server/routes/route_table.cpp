@@ -53,6 +53,7 @@ constexpr ApiRoute kRoutes[] = {
     {"DELETE", "/v1/tables/*/retention", routes::clear_retention, kTableAdmin, kAudited},
     {"GET", "/v1/tables/*/lost-ranges", routes::list_lost_ranges, kTableAdmin},
     {"POST", "/v1/tables/*/give-up-ranges", routes::give_up_ranges, kTableAdmin, kAudited},
+    {"POST", "/v1/tables/*/refill", routes::refill, kTableAdmin, kAudited, "", 10min},
     {"POST", "/v1/tables/*/write", routes::write, kWrite, kQuiet, kWriterParameters},
     {"POST", "/v1/tables/*/delete", routes::delete_keys, kWrite, kQuiet, kWriterParameters},
     {"POST", "/v1/tables/*/update", routes::update, kWrite, kAuditedWithoutBody, kWriterParameters},

@@ -16,6 +16,8 @@ Task<HttpResponse> maintenance(ApiCall& call);
 Task<HttpResponse> can_stop(ApiCall& call);
 Task<HttpResponse> finish_upgrade(ApiCall& call);
 Task<HttpResponse> trust_disks(ApiCall& call);
+// As in server/api/cluster_name.h.
+std::string cluster_name(const ApiContext& context);
 
 // table_routes.cpp
 Json describe_table(const Layout& layout, const TableInfo& table);
@@ -32,6 +34,7 @@ Task<HttpResponse> discard_draft(ApiCall& call);
 // loss_routes.cpp
 Task<HttpResponse> list_lost_ranges(ApiCall& call);
 Task<HttpResponse> give_up_ranges(ApiCall& call);
+Task<HttpResponse> refill(ApiCall& call);
 
 // schema_routes.cpp
 Json describe_retention(const TableInfo& table);

@@ -50,7 +50,10 @@ void CuratedModel::check() const {
   for (const auto& [epoch, step] : steps_) {
     if (epoch > end_) return;
     possible = in_every_order(possible, step.changes);
-    if (possible.empty()) throw Violation("a delete in epoch {} miscounted its records", epoch);
+    if (possible.empty()) {
+      throw Violation(
+          "a delete in epoch {} miscounted its records, or a give-up kept the wrong ones", epoch);
+    }
     for (const auto& [source, column, rows] : step.readings) {
       const Rows expected = rows_of(*possible.begin(), column);
       std::erase_if(possible, [&](const Table& table) { return rows_of(table, column) != rows; });

@@ -15,6 +15,7 @@ class CuratedModel {
     int64_t time = 0;
     int64_t secret = 0;  // No two changes give the same.
     Epoch written;
+    Epoch put;  // Later changes were updates.
 
     auto operator<=>(const Record&) const = default;
   };

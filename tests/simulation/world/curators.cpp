@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "ingest/chunk_calls.h"
+#include "ingest/salvage.h"
 #include "jobs/interval_delete.h"
 #include "simulation/world/clients.h"
 
@@ -71,6 +72,7 @@ Task<Table> records_in(Server& server, std::vector<ChunkInfo> chunks, Schema sch
          unpack_chunk(co_await server.env.rpc().call(holder, ReadChunk{chunk.id}, 1s))) {
       const ColumnBatch batch = each.batch->records().view(schema);
       for (size_t row = 0; row < batch.size; ++row) {
+        if (each.batch->is_delete(row)) continue;
         table[key_at(batch, row)] = {number_at(batch, kTime, row), secret_at(batch, row)};
       }
     }
@@ -180,6 +182,7 @@ Curators::Write Curators::draw_write() {
               if (has_time) table[key].time = record.time;
               if (has_secret) table[key].secret = record.secret;
               table[key].written = epoch;
+              if (kind == WriteKind::kPut) table[key].put = epoch;
             }
           }};
 }
@@ -276,33 +279,42 @@ Task<> Curators::purge() {
   if (made && made->epoch > last_purge_.epoch) last_purge_ = {made->epoch, snapshot};
 }
 
-// Its holders still have their copies, as if they had turned up just too late.
+// Its holders still have their copies, as if they had turned up just too late. A record that was
+// put after the trim epoch must be kept, an older one may be, and each must be its key's newest.
 Task<> Curators::give_up() {
   const Server* leader = world_.leader();
   if (leader == nullptr) co_return;
   const Key key = world_.key(static_cast<int64_t>(random_.below(kAccounts * World::kSerials)));
   const Range range = leader->store.leader_layout().range_at(table_, key);
-  const auto kept_by_attempt = std::make_shared<std::map<uint64_t, Table>>();
-  const auto made =
-      co_await insist([this, range, kept_by_attempt](Server& server, ClientChange change,
-                                                     Time deadline) -> Task<ChangeOutcome> {
-        GiveUpRanges command = co_await server.store.keep_last_writes(
-            {table_, {{range.id, range.version, KeySet(range.keys)}}}, {}, deadline);
-        change.note = change.attempt.number;
-        (*kept_by_attempt)[change.note] = co_await records_in(server, command.kept, world_.schema);
-        co_return co_await server.store.client().make_change(change, std::move(command), deadline);
-      });
+  const auto attempts = std::make_shared<std::map<uint64_t, std::pair<Table, Epoch>>>();
+  const auto made = co_await insist([this, range, attempts](Server& server, ClientChange change,
+                                                            Time deadline) -> Task<ChangeOutcome> {
+    Salvaged salvaged = co_await server.store.salvage().complete(
+        {table_, {{range.id, range.version, KeySet(range.keys)}}}, {}, deadline);
+    change.note = change.attempt.number;
+    const Epoch trim = server.store.view().trim();
+    (*attempts)[change.note] = {co_await records_in(server, salvaged.command.kept, world_.schema),
+                                trim};
+    co_return co_await server.store.client().make_change(change, std::move(salvaged.command),
+                                                         deadline);
+  });
   if (!made) co_return;
   CW_PROBE("client.range_given_up");
-  Table kept = kept_by_attempt->at(made->note);
-  for (auto& [number, record] : kept) {
-    record.written = made->epoch.next();
-  }
-  model_.add_change(made->epoch, [this, keys = range.keys, kept](Table& table) {
-    std::erase_if(table, [&](const auto& entry) { return keys.contains(world_.key(entry.first)); });
-    table.insert(kept.begin(), kept.end());
-    return true;
-  });
+  const auto& [kept, trim] = attempts->at(made->note);
+  model_.add_change(
+      made->epoch, [this, keys = range.keys, kept, trim, again = made->epoch.next()](Table& table) {
+        std::erase_if(table, [&](const auto& entry) {
+          const auto& [number, record] = entry;
+          return keys.contains(world_.key(number)) && record.put <= trim && !kept.contains(number);
+        });
+        Table expected;
+        for (auto& [number, record] : table) {
+          if (!keys.contains(world_.key(number))) continue;
+          expected[number] = {record.time, record.secret};
+          record.put = record.written = again;
+        }
+        return expected == kept;
+      });
 }
 
 Task<> Curators::read_forever() {

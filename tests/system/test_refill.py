@@ -1,0 +1,160 @@
+"""Putting a backup's records back into keys that were given up undoes nothing that came since."""
+
+import contextlib
+import os
+import shutil
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from local_cluster import wait_until
+
+import chunkwise
+
+COLUMNS = {"account": "int", "serial": "int", "value": "int"}
+KEYS = [(account, serial) for account in range(100) for serial in range(10)]
+
+
+def record(key, value):
+    return {"account": key[0], "serial": key[1], "value": value}
+
+
+def contents(table):
+    return {(each.account, each.serial): each.value for each in table.scan()}
+
+
+def first_account(rows):
+    return {(row.account, row.serial): 5 for row in rows if row.account == 0}
+
+
+@pytest.fixture
+def emptied(start_cluster, tmp_path):
+    """A table whose keys have all been given up, beside its backup as `old`."""
+    cluster = start_cluster(1, flush_interval="100ms", snapshot_retention="1s", workers=1)
+    table = cluster.connect().create_table("t", COLUMNS, ["account", "serial"])
+    table.load([record(key, 100) for key in KEYS])
+    table.purge()  # The log then has none of them.
+    cluster.command("backup", tmp_path)
+    cluster.command("down")
+    shutil.rmtree(Path(cluster.nodes[0]["dir"]) / "segments")
+    cluster.up()
+    wait_until(lambda: cluster.status()["ranges_lost"])
+    cluster.command("give-up-ranges", "t", "--accept-loss")
+    cluster.command("restore", tmp_path, "--table", "t", "--as", "old")
+    return cluster, table
+
+
+def refill(cluster, source="old", check=True):
+    return cluster.command("refill", "t", "--from", source, check=check)
+
+
+def test_no_kind_of_change_is_undone_however_long_ago_it_was(emptied):
+    cluster, table = emptied
+    expected = dict.fromkeys(KEYS, 100)
+    table.write([record((1, 0), 0), record((2, 1), 0)])
+    table.load([record((1, 1), 0)])
+    table.delete([(2, 0), (2, 1)])
+    cluster.command("delete", "t", "--prefix", 3)
+    expected |= {(1, 0): 0, (1, 1): 0}
+    for key in (2, 0), (2, 1), *((3, serial) for serial in range(10)):
+        del expected[key]
+    # The snapshots of those changes expire, and their files are merged.
+    for serial in range(30):
+        table.write([record((200 + account, serial), 1) for account in range(100)])
+        expected |= {(200 + account, serial): 1 for account in range(100)}
+        time.sleep(0.15)
+    cluster.kill(0)
+    cluster.up()
+    table.add_column("note", "str")
+    table.update([record((4, 0), 7)])  # It meets no record.
+    assert "put 986 records of old back" in refill(cluster).stdout
+    assert contents(table) == expected
+    table.delete([(5, 0)])
+    assert "put 0 records" in refill(cluster).stdout
+
+
+def test_changes_while_it_runs_stay(emptied):
+    cluster, table = emptied
+    expected = dict.fromkeys(KEYS, 100)
+    is_done = threading.Event()
+
+    def change():
+        for number, key in enumerate(KEYS):
+            if is_done.is_set():
+                return
+            if key[1] == 9 and key[0] % 2:
+                table.delete(prefix=key[0])
+                expected.update({(key[0], serial): None for serial in range(10)})
+            elif number % 2:
+                table.delete([key])
+                expected[key] = None
+            else:
+                table.write([record(key, number)])
+                expected[key] = number
+
+    changer = threading.Thread(target=change)
+    changer.start()
+    refill(cluster)
+    is_done.set()
+    changer.join()
+    assert contents(table) == {key: value for key, value in expected.items() if value is not None}
+
+
+def test_a_purge_erases_the_deleted_keys_and_so_ends_refilling(emptied):
+    cluster, table = emptied
+    erased = 0x5EC2E7_5EC2E7
+    table.write([record((1, 0), 0)])
+    table.delete([(erased, 0)])
+
+    def files_with_it():
+        files = Path(cluster.nodes[0]["dir"]).glob("segments/*")
+        return [file for file in files if erased.to_bytes(6, "big") in file.read_bytes()]
+
+    time.sleep(2)
+    table.purge()
+    assert not files_with_it()
+    assert "no keys that can be refilled" in refill(cluster, check=False).stderr
+    assert contents(table) == {(1, 0): 0}
+
+
+def test_a_save_that_replaces_the_table_is_not_undone(emptied):
+    cluster, table = emptied
+    cluster.connect().table("old").save(
+        first_account, to="t", mode="replace", columns=list(COLUMNS)
+    )
+    assert "no keys that can be refilled" in refill(cluster, check=False).stderr
+    assert len(table) == 10
+
+
+def test_a_table_that_does_not_fit_is_refused(emptied):
+    cluster, table = emptied
+    db = cluster.connect()
+    db.create_table("texts", COLUMNS | {"value": "str"}, ["account", "serial"])
+    db.create_table("turned", COLUMNS, ["serial", "account"])
+    for source, why in ("texts", "'value'"), ("turned", "keys differ"), ("t", "another name"):
+        assert why in refill(cluster, source, check=False).stderr
+    assert len(table) == 0
+
+
+def test_what_a_node_takes_after_its_files_are_destroyed_is_kept(start_cluster, tmp_path):
+    cluster = start_cluster(1, flush_interval="100ms", workers=1)
+    table = cluster.connect().create_table("t", COLUMNS, ["account", "serial"])
+    table.load([record(key, 100) for key in KEYS])
+    table.purge()
+    cluster.command("backup", tmp_path)
+    for file in Path(cluster.nodes[0]["dir"]).glob("segments/*"):
+        os.truncate(file, 0)
+    expected = dict.fromkeys(KEYS, 100)
+    with contextlib.suppress(chunkwise.Unavailable):
+        table.delete([(1, 0)], timeout=5)
+        del expected[1, 0]
+        table.write([record((2, 0), 0)], timeout=5)
+        expected[2, 0] = 0
+        table.load([record((3, 0), 0)], timeout=5)
+        expected[3, 0] = 0
+    wait_until(lambda: cluster.status()["ranges_lost"])
+    assert "Kept" in cluster.command("give-up-ranges", "t", "--accept-loss").stdout
+    cluster.command("restore", tmp_path, "--table", "t", "--as", "old")
+    refill(cluster)
+    assert contents(table) == expected
