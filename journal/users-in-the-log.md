@@ -33,6 +33,8 @@ An existing user has only a name, so one token must be trusted to say whose it i
 | an administrator gives every subject | all sign-ons would stop at the upgrade |
 | **a verified address, or a token that the log already has** (built) | users of an issuer that verifies notice nothing. The others need a setting or `user bind`, and the refusal says so |
 
+Tokens that signed on under protocol 6 are compared with the account at each use, so an impostor's ends when the user is bound.
+
 A group admits its members only if an administrator of the cluster has granted to it. Otherwise any user could open the door with a table of their own.
 
 ## The issuer's groups
@@ -47,7 +49,8 @@ A token with no `groups` claim still means none. Some issuers leave the claim ou
 |---|---|
 | leave every existing user alone | one whose dashboard signed on during a recovery would lose all rights |
 | give existing users their rights on the restored tables | drop and restore would bring back a right that had been lowered |
-| **merge only into those whom a sign-on or a restore made, and nobody has changed** (built) | needs one flag. A group that an administrator has set up no longer gets its rights back, and a warning lists them |
+| merge into those whom a sign-on or a restore made, and nobody has changed | my first version. After a recovery everybody is such a user, so an older backup brought back what the newer one had lowered |
+| **merge only into those who have done nothing but sign on** (built) | needs one flag. A group that an administrator has set up no longer gets its rights back, and a warning lists them |
 
 Removals are entries in the list of users, because 0.6's commands copy that list as it is and would drop anything beside it. Nodes of 0.6 refuse such a backup, and name the member. A backup from before `finish-upgrade` must restore there, so it spells them as rights on tables that cannot exist; 0.6 then makes a removed user anew with no rights, much as a sign-on would.
 

@@ -83,7 +83,6 @@ class Importer {
     UserInfo& user = edit_.user(saved.name);
     user.account = saved.account;
     user.revoked_through = saved.revoked_through;
-    user.is_untouched = true;
     user.admits_nobody = saved.admits_nobody || (is_live_ && saved.name.starts_with(kGroupPrefix));
     give_rights(saved);
   }
@@ -91,6 +90,7 @@ class Importer {
   void give_rights(const UserInfo& saved) {
     UserInfo& user = edit_.user(saved.name);
     ++result_.added;
+    user.is_untouched = false;  // An older backup may have a right that this one has lowered.
     user.rights.insert(saved.rights.begin(), saved.rights.end());
     for (const std::string& group : saved.groups) {
       if (!is_live_ || users().named(group) == nullptr) user.groups.insert(group);

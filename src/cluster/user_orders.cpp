@@ -66,7 +66,9 @@ class Planner {
     user.account = sign_on.account;
     add_token({sign_on.digest,
                std::string(sign_on.groups ? "sign-on" : kLabelWithoutGroups),
-               {.expires = sign_on.expires, .issued = sign_on.issued}});
+               {.expires = sign_on.expires,
+                .issued = sign_on.issued,
+                .is_of_account = static_cast<bool>(sign_on.account)}});
     if (!sign_on.groups || sign_on.issued < user.groups_issued) return;
     user.issued_groups = *sign_on.groups;
     user.groups_issued = sign_on.issued;

@@ -49,6 +49,7 @@ struct TokenTerms {
   std::string maker;      // The user who asked for it,
   std::string made_with;  // and the digest of their token, or once that has gone of its maker's.
   std::set<std::string> earlier_makers;  // Those of the tokens between the two, which have gone.
+  bool is_of_account = false;            // The issuer's, and checked against its user's account.
 
   bool has_expired(int64_t now) const { return expires != 0 && expires <= now; }
 
@@ -56,7 +57,7 @@ struct TokenTerms {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(expires, issued, maker, made_with);
-    if (archive.format() > 5) archive(earlier_makers);
+    if (archive.format() > 5) archive(earlier_makers, is_of_account);
   }
 };
 
@@ -74,7 +75,7 @@ struct UserInfo {
   int64_t groups_issued = 0;                // and its time.
   int64_t revoked_through = 0;  // No token that was issued until then can be signed on with.
   Account account;              // From their first sign-on.
-  // A restore or a sign-on has made it, and nobody has set its rights or groups since.
+  // A sign-on has made them, and neither a person nor a restore has set their rights or groups.
   bool is_untouched = false;
   bool admits_nobody = false;  // A group to which no administrator has given a right.
 

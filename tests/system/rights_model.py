@@ -142,6 +142,7 @@ class Model:
                 user.revoked_through = saved.revoked_through
             if not user.untouched or saved.subject not in (None, user.subject):
                 continue
+            user.untouched = False
             user.rights |= {on: right for on, right in saved.rights.items() if on in tables}
             user.groups |= {g for g in saved.groups if not is_live or f"group:{g}" not in there}
             if not is_live:

@@ -41,6 +41,20 @@ def test_a_right_that_was_lowered_stays_so(start_cluster, tmp_path):
     assert tables_of(cluster, temp) == set()
 
 
+def test_an_older_backup_does_not_undo_a_newer_one(start_cluster, tmp_path):
+    old, new = start_cluster(1), start_cluster(1)
+    db = old.connect()
+    db.create_table("t", COLUMNS, "n")
+    db.users.add("ann")
+    for right in "read", "none":
+        db.users.grant("ann", right, "t")
+        old.command("backup", tmp_path)
+    new.command("restore", tmp_path)
+    new.connect().drop_table("t")
+    assert "ann is left alone" in new.command("restore", tmp_path, "--backup=1").stderr
+    assert tables_of(new, new.connect().users.add_token("ann")) == set()
+
+
 @pytest.mark.parametrize("options", [[], ["--table=lookup"]])
 def test_another_clusters_users_get_nothing_of_a_live_one(start_cluster, issuer, tmp_path, options):
     test, live = start_cluster(1), start_cluster(1, **issuer.settings)
@@ -105,6 +119,8 @@ def test_the_rules_hold_before_an_upgrade_is_finished(start_cluster, issuer, tmp
         tables = tables_of(cluster, ann)
         assert tables and tables_of(cluster, gone) == tables
         assert tables_of(cluster, issuer.token("x@other.com")) is None
+        impostor = issuer.token("ann@example.com", groups=["g"], sub="another")
+        assert tables_of(cluster, impostor) == tables
         assert (
             "finish-upgrade" in cluster.command("user", "bind", "reader", "1", check=False).stderr
         )
@@ -120,7 +136,7 @@ def test_the_rules_hold_before_an_upgrade_is_finished(start_cluster, issuer, tmp
         cluster.command("finish-upgrade")
         assert tables_of(cluster, ann) == set()
         newer = issuer.token("ann@example.com", iat=int(time.time()) + 1, sub="another")
-        assert tables_of(cluster, newer) is None
+        assert tables_of(cluster, newer) is tables_of(cluster, impostor) is None
 
     new = start_cluster(1, **issuer.settings)
     new.command("restore", tmp_path / "backup")

@@ -13,6 +13,7 @@ from detached import ask
 from faulty_link import FaultyLink
 from local_cluster import LocalCluster, wait_until
 from scripted_issuer import Issuer, new_key
+from test_founding import Deployment
 
 import chunkwise
 from chunkwise.transport import Transport
@@ -413,3 +414,18 @@ def test_tokens_that_a_removal_has_kept_can_be_revoked_later(cluster, users):
 
 def token_id(users, name):
     return next(user for user in users.list() if user.name == name).tokens[0]["id"]
+
+
+def test_a_founder_that_waits_for_its_seeds_takes_no_user(issuer, tmp_path):
+    nodes = Deployment(tmp_path, 2)
+    settings = dict(issuer.settings, sign_on_domains="*")
+    nodes.start(0, [0, 1], "--found", *(f"--set={name}={to}" for name, to in settings.items()))
+    try:
+        nodes.wait_for_voters(1)
+        login = dict(nodes.login, token=issuer.token("ann@example.com"))
+        with pytest.raises(chunkwise.Unavailable, match="takes no change until a second node"):
+            chunkwise.connect(nodes.addresses[0], timeout=4, **login)
+        with nodes.connect(0) as db:
+            assert db.users.list() == []
+    finally:
+        nodes.power_off(0)

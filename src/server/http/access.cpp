@@ -74,11 +74,14 @@ Task<Bearer> Access::admit_known(std::string_view token, std::string digest, Tim
   }
   count_request(user.name);
   const Bearer bearer{user.name, digest, terms.issued, terms.expires};
+  if (terms.issued == 0 || terms.is_of_account || !takes_orders(layout())) co_return bearer;
   // It signed on before the log could keep accounts.
-  if (terms.issued != 0 && !user.account && takes_orders(layout())) {
-    const BindAccount bind{Issuer::account_in(token), digest};
-    co_await carry_out([&] { return UserOrder{bearer.user, unix_seconds(), bind}; }, deadline);
-  }
+  const BindAccount bind{Issuer::account_in(token), digest};
+  co_await carry_out([&] { return UserOrder{bearer.user, unix_seconds(), bind}; }, deadline);
+  const UserInfo* bound = users().named(bearer.user);
+  const bool is_barred = users().is_retired(bind.account) && !users().with_account(bind.account);
+  if (bound == nullptr || is_barred || (bound->account && bound->account != bind.account))
+    throw Error(ErrorCode::kDenied, "the sign-on token is not of the account of {}", bearer.user);
   co_return bearer;
 }
 
