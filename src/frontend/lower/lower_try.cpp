@@ -39,6 +39,8 @@ void Lowerer::stop_on(const char* error, const Body& body) {
                       .outer_depth = out_->try_depth(),
                       .end = {.label = out_->new_label()}};
   const auto guarded = [&] { within(guard, body); };
+  // Handlers that run at their `raise` see nothing else.
+  if (function_ == program_.body && out_->try_depth() == 0) return guarded();
   out_->try_except({out_->constant(Value::library(error))}, guarded, [&](Register) {
     if (function_ == program_.body) return out_->stop("");
     hides_code_ = true;

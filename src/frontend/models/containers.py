@@ -36,6 +36,11 @@ def unfaithful() -> NoReturn:
     raise Unfaithful
 
 
+def real_one_raises() -> NoReturn:
+    """The same, where all that the real function does is to raise."""
+    raise Unfaithful
+
+
 def require_fixed_part(value: Any) -> None:
     if not (value is None or isinstance(value, (str, int, float, decimal.Decimal, datetime.date))):
         unfaithful()

@@ -7,7 +7,15 @@ import math
 import operator
 from typing import Any
 
-from .containers import Function, Items, exact_sums, is_subclassed, model, unfaithful
+from .containers import (
+    Function,
+    Items,
+    exact_sums,
+    is_subclassed,
+    model,
+    real_one_raises,
+    unfaithful,
+)
 
 
 def length(iterable: Items) -> int:
@@ -215,7 +223,7 @@ def fold(function: Function, iterable: Items, /) -> Any:
             found = True
             total = item
     if not found:
-        unfaithful()
+        real_one_raises()
     return total
 
 
