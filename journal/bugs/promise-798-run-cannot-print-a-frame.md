@@ -6,7 +6,6 @@
 
 **Cause.** By reading: pandas asks for the terminal's size, which only the Python client sends.
 
-**Fix.** Open, and none was built. The driver could tell pandas 80 by 24, as CPython does without a terminal. But at a terminal, a job that returns a frame's text would then get another answer than CPython's, where it is now refused.
-So the command line has to send its terminal's size, which is a new part of a job's request.
+**Fix.** Once the job has ended, and only for the text of its result, the driver tells pandas 80 by 24, as CPython does without a terminal. A job that makes a frame's text itself is still refused from the command line, as its answer would depend on the terminal.
 
-**Test.** `test_its_frame_is_printed` is an expected failure.
+**Test.** `test_its_frame_is_printed`.

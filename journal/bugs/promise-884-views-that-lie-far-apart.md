@@ -11,7 +11,8 @@
 **Tests.** `test_sent_views_that_span_a_large_base_leave_it_behind`. Once, 2,575 random groups of views kept their items, flags, sums and effects of writes in a part, under NumPy 1.24 and 2.4, and 250 more did in jobs.
 Three of those had other bits in a matrix product, with and without the fix, until the client's BLAS ran on one thread.
 
-**Still open.** Views at both ends of one axis, such as `X[:100]`, `X[:10]` and `X[-100:]`, and views of an array with fields: `test_sent_views_at_both_ends_leave_a_large_base_behind`.
-Leaving the views that overlap nothing out of the part would mend the first. It was not done: past 100,000 pairs, the search for overlaps no longer names each view that has one, so one could be cut off in silence.
+**Views at both ends,** such as `X[:100]`, `X[:10]` and `X[-100:]`, are put in groups by their bounds. Each group is cut down by itself, and the part holds one after the other. That needs no search for overlaps, which past 100,000 pairs no longer names each view that has one.
+
+**Still open.** Rows with a whole column, and views of an array with fields: `test_sent_views_of_an_array_with_fields_leave_it_behind`.
 
 **Cost.** Not timed.

@@ -15,8 +15,9 @@ from typing import Any, TypeVar
 from . import frames
 from .c_stream import Streams
 from .columns import convert
-from .errors import Error, InvalidInput
+from .errors import Error, InvalidInput, Refused
 from .job import JOB_TIMEOUT, Function, Job, Snapshot
+from .packing.packages import PYTHON
 from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, unpack_columns, unpack_lazily
 from .second_tables import TableParameter
 from .transport import DEFAULT_TIMEOUT, Request, Transport, check_timeout
@@ -145,7 +146,7 @@ class Readable(TableParameter):
 
     def run(self, function: Function, /, **params: Any) -> Any:
         """Returns what `function(records, **params)` returns, or raises what it raises."""
-        return self._prepare(function, params).run()
+        return self._run(function, params)
 
     def submit(
         self,
@@ -156,8 +157,9 @@ class Readable(TableParameter):
         timeout: float = JOB_TIMEOUT,
     ) -> Job:
         """Returns as soon as a node has taken the job. Without `snapshot` it reads the latest."""
-        job = self._prepare(function, params or {}, snapshot, timeout)
-        return job.submit()
+        if PYTHON in self._transport.pythons:  # Its refusal would come too late to pack it again.
+            self._transport.learn_pythons()
+        return self._prepare(function, params or {}, snapshot, timeout).submit()
 
     def save(
         self,
@@ -176,13 +178,21 @@ class Readable(TableParameter):
         entries were saved."""
         key = [key] if isinstance(key, str) else key
         save_as = {"table": to, "columns": columns, "key": key, "mode": mode}
-        job = self._prepare(function, params or {}, snapshot, timeout, save_as=save_as)
-        return int(job.run())
+        return int(self._run(function, params or {}, snapshot, timeout, save_as=save_as))
 
     def explain(self, function: Function, /, **params: Any) -> str:
         """The function's own lines, marked with how each loop over the table is split, and why."""
-        job = self._prepare(function, params, explain=True)
-        return str(job.run())
+        return str(self._run(function, params, explain=True))
+
+    def _run(self, *job: Any, **members: Any) -> Any:
+        """A job that was packed for an environment which has gone is packed again."""
+        had_environment = PYTHON in self._transport.pythons
+        try:
+            return self._prepare(*job, **members).run()
+        except Refused:
+            if not had_environment or PYTHON in self._transport.pythons:
+                raise
+        return self._prepare(*job, **members).run()
 
     def _prepare(
         self,

@@ -245,10 +245,16 @@ def test_sent_views_that_span_a_large_base_leave_it_behind(table, views_of, orde
     assert comes_through(table, views_of(np.zeros((9000, 9000), order=order)))
 
 
-@pytest.mark.known_issue("promise-884")
 def test_sent_views_at_both_ends_leave_a_large_base_behind(table):
     base = np.zeros(80_000_000)
     assert comes_through(table, (base[:100], base[:10], base[-100:]))
+    assert comes_through(table, (base[-99::2], base[1:100], base[:10], base[-100:]))
+
+
+@pytest.mark.known_issue("promise-884")
+def test_sent_views_of_an_array_with_fields_leave_it_behind(table):
+    base = np.zeros(40_000_000, "f8,f8")
+    assert comes_through(table, (base["f0"][:100], base["f0"][:10]))
 
 
 @pytest.mark.parametrize("with_whole", [False, True])

@@ -58,11 +58,12 @@ def test_an_import_that_may_not_run_gets_no_environment(run, start):
     assert "only the standard library" in finished.stderr and "unindented" in finished.stderr
 
 
-@pytest.mark.known_issue("promise-798")
 def test_its_frame_is_printed(run):
     pd = pytest.importorskip("pandas")
     finished = run("import pandas\ndef job(rows): return pandas.DataFrame({'x': [1, 2]})")
     assert finished.stdout == f"{pd.DataFrame({'x': [1, 2]})}\n", finished.stderr
+    finished = run("import pandas\ndef job(rows): return [pandas.Series([1.5])]")
+    assert finished.stdout == f"{[pd.Series([1.5])]}\n", finished.stderr
 
 
 @pytest.mark.parametrize(

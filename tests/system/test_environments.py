@@ -83,8 +83,8 @@ def test_a_client_that_only_runs_jobs_learns_of_a_new_environment(start_cluster,
     wait_until(lambda: answer(table) == (TOTAL, 7))
 
 
-@pytest.mark.known_issue("promise-1781", raises=chunkwise.Refused)
-def test_a_plain_job_runs_once_the_environment_has_gone(start_cluster, tmp_path):
+@pytest.mark.parametrize("submits", [False, True])
+def test_a_plain_job_runs_once_the_environment_has_gone(start_cluster, tmp_path, submits):
     install(tmp_path / "gone", "2.0", 7)
     cluster = start_cluster(1, python_environments=tmp_path / "gone")
     table = filled(cluster)
@@ -92,7 +92,7 @@ def test_a_plain_job_runs_once_the_environment_has_gone(start_cluster, tmp_path)
     cluster.settings["python_environments"] = ""
     cluster.up()
     total = chunkwise.Source("def job(rows):\n    return sum(r.id for r in rows)\n", "job")
-    assert table.run(total) == TOTAL
+    assert (table.submit(total).result() if submits else table.run(total)) == TOTAL
 
 
 def test_a_link_does_not_show_what_lies_beside_its_target(start_cluster, tmp_path):

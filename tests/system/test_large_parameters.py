@@ -26,9 +26,16 @@ def rows(start_cluster: Any) -> Any:
 
 def test_parameters_that_do_not_fit_are_named(rows: Any) -> None:
     with pytest.raises(chunkwise.LimitExceeded, match="its parameters are being read"):
-        rows.run(count_shops, shops={n: Shop(n, 0.5) for n in range(30_000)})
+        rows.run(count_shops, shops=[{0: [0]} for _ in range(400_000)])
 
 
-@pytest.mark.known_issue("promise-892", raises=chunkwise.LimitExceeded)
 def test_a_few_megabytes_of_objects_fit(rows: Any) -> None:
     assert rows.run(count_shops, shops={n: Shop(n, 0.5) for n in range(20_000)}) == 20_000
+
+
+def test_a_parameter_that_goes_in_parts_arrives_whole(rows: Any) -> None:
+    shared = Shop(-1, 0.0)
+    shops = [Shop(n, n / 7) for n in range(2000)]
+    sent = {"first": shared, "all": shops, **{n: [f"'{n}\\", shared] for n in range(4000)}}
+    text, is_shared = rows.run(lambda _, got: (repr(got), got["first"] is got[7][1]), got=sent)
+    assert text == repr(sent) and is_shared

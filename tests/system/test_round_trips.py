@@ -4,7 +4,7 @@ or are refused. $CHUNKWISE_SEEDS multiplies the number of seeds."""
 import base64
 import csv
 import gzip
-import importlib.util
+import importlib
 import io
 import json
 import math
@@ -16,11 +16,11 @@ from decimal import Decimal
 
 import pytest
 
-from chunkwise import InvalidInput
+from chunkwise import InvalidInput, to_pandas
+from chunkwise.command import run_program
 from chunkwise.export import export
 
 SCALE = int(os.environ.get("CHUNKWISE_SEEDS", 1))
-HAS_ARROW = importlib.util.find_spec("pyarrow") is not None
 NAMES = "shop city amount fee day booked note count tags paid".split()
 WORDS = [
     *"Ann Bob Zoë Bonn Rome red open Summer 東京 NA".split(),
@@ -244,28 +244,68 @@ def through(form, made, folder):
     if form in ("csv", "plain.csv", "parquet"):
         export(made, folder / f"a.{form}", None, None, plain=form == "plain.csv")
         return folder / f"a.{form}"
-    return made.to_arrow() if form == "arrow" else made.to_pandas()
+    return WAYS_OUT[form](made, folder)
 
 
-@pytest.mark.parametrize("form", ["csv", "plain.csv", "pandas", *["arrow", "parquet"] * HAS_ARROW])
+def as_json_of_a_job(made, folder):
+    (folder / "job.py").write_text("def job(rows): return list(rows)")
+    cluster = f"--dir={folder / 'cluster'}"
+    printed = run_program("run", f"{folder}/job.py:job", f"--table={made.name}", "--json", cluster)
+    (folder / "a.json").write_text(printed)
+    return folder / "a.json"
+
+
+def in_duckdb(made, _):
+    return importlib.import_module("duckdb").connect(config={"threads": 1}).from_arrow(made)
+
+
+WAYS_OUT = {
+    "scan": lambda made, _: made.scan(),
+    "job": lambda made, _: made.run(lambda rows: [dict(each) for each in rows]),
+    "json of a job": as_json_of_a_job,
+    "pandas": lambda made, _: made.to_pandas(),
+    "frame of a job": lambda made, _: to_pandas(made.run(lambda rows: list(rows))),
+    "arrow": lambda made, _: made.to_arrow(),
+    "stream": lambda made, _: made.to_arrow().to_reader(5),
+    "polars": lambda made, _: importlib.import_module("polars").DataFrame(made),
+    "duckdb": in_duckdb,
+}
+OF_ARROW = {"arrow": "pyarrow", "parquet": "pyarrow", "stream": "pyarrow"}
+OF_ARROW |= {"polars": "polars", "duckdb": "duckdb"}
+
+
+@pytest.mark.parametrize("form", ["csv", "plain.csv", "parquet", *WAYS_OUT])
 def test_what_is_exported_loads_again_as_the_same_values(db, table, tmp_path, form, seeds):
-    def stored(kind, value):
-        if isinstance(value, Decimal) and form in ("arrow", "parquet"):
-            return value.as_integer_ratio()  # Arrow gives a column's values the same places.
-        # pandas has one NaN for both.
-        return None if form == "pandas" and kind == "float?" and value != value else value
+    pytest.importorskip(OF_ARROW.get(form, "pandas"))
+    (tmp_path / "cluster").symlink_to(db.folder)
 
-    for seed in seeds[::2]:
+    def stored(kind, value):
+        if isinstance(value, Decimal) and form in OF_ARROW:
+            return value.as_integer_ratio()  # Arrow gives a column's values the same places.
+        is_pandas = form in ("pandas", "frame of a job")  # It has one NaN for both.
+        return None if is_pandas and kind == "float?" and value != value else value
+
+    for seed in seeds[:: 2 if form in ("csv", "plain.csv", "pandas", "arrow", "parquet") else 5]:
         made = any_table(random.Random(seed), table)
         if form == "plain.csv" and len(made.columns) == 1:
             continue  # It may be refused, as test_exports.py shows.
         copy = table(made.columns, "id")
-        copy.load(through(form, made, tmp_path))
-        before, after = (
-            [list(map(stored, made.columns.values(), record.values())) for record in each.scan()]
-            for each in (made, copy)
-        )
-        assert same(after, before), seed
+        try:
+            source = through(form, made, tmp_path)
+        except Exception as error:
+            assert form in ("polars", "duckdb") and "needs over 38 digits" in str(error)
+            continue
+        # The loader would write dates among JSON's strings in one form, with a note.
+        texts = {name: "str" for name, kind in made.columns.items() if kind.startswith("str")}
+        options = {"types": texts} if form == "json of a job" else {}
+        copy.load(source, **options)
+        before = [list(map(stored, made.columns.values(), each.values())) for each in made.scan()]
+        others = [copy.update] * (len(made.columns) > 1)
+        for send in None, *others, *[copy.write] * (not isinstance(source, os.PathLike)):
+            if send:
+                send(through(form, made, tmp_path), **options)
+            after = [list(map(stored, made.columns.values(), r.values())) for r in copy.scan()]
+            assert same(after, before), (seed, send)
         db.drop_table(made.name)
         db.drop_table(copy.name)
 

@@ -116,7 +116,7 @@ class Packer:
     def parameters(self, params: Mapping[str, Any]) -> str:
         items = []
         for name, value in params.items():
-            with _blaming(f"parameter '{name}'"):
+            with _blaming(f"parameter '{name}'"), self.values.in_parameter(True):
                 items.append(f"{name!r}: {self.values.write(value, self.home)}")
         return f"{{{', '.join(items)}}}"
 
@@ -185,7 +185,7 @@ class Packer:
     def share(self, value: Any) -> Global:
         self._uses_of_job += 1
         if id(value) not in self._places:
-            with self._working_on(value):
+            with self._working_on(value), self.values.in_parameter(False):
                 self._define_as(value, self.values.build(value, self.home))
         return self._places[id(value)]
 
@@ -193,18 +193,21 @@ class Packer:
         if id(value) not in self._places:
             if self.is_from_package(packages.module_of(value)):
                 return None
+            send: Callable[[Any], None]
             if isinstance(value, type):
                 if is_standard(value.__module__) and not _is_generated_class(value):
                     return None
-                self._define_class(value)
+                send = self._define_class
             elif not callable(value):
                 return None
             elif is_wrapper(value) or _is_context_manager(value) or _cells_of_repr(value):
-                self._define_wrapper(value)
+                send = self._define_wrapper
             elif isinstance(value, FunctionType) and not is_standard(_module_of(value)):
-                self._define_function(value)
+                send = self._define_function
             else:
                 return None
+            with self.values.in_parameter(False):
+                send(value)
         self._uses_of_job += 1
         return self._places[id(value)]
 

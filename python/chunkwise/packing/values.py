@@ -10,6 +10,7 @@ import enum
 import functools
 import hashlib
 import json
+import itertools
 import math
 import posixpath
 import re
@@ -44,6 +45,7 @@ from .support.recipes import has_own_hooks, needs_recipe, own_recipe
 from .support.rows import NoRow, fill_extras, is_plain_class, own_pickle, recipe_of, row_of
 from .survey import is_harmless
 
+_PART_OF_PARAMETER = 1 << 15  # Characters.
 SUPPORT = "__import__('_chunkwise')"  # support/, in the cluster.
 _EMPTY = ()
 _SETTINGS = {
@@ -219,6 +221,17 @@ def _arguments_for(layout: Layout) -> list[Any]:
     return [layout.size, slots, layout.removed, layout.hashes, layout.finger]
 
 
+def _in_parts(brackets: str, entries: list[str]) -> Iterator[str]:
+    """An entry that is long by itself stays as it is, or its own parts would be quoted again."""
+    stars = "*" if brackets == "[]" else "**"
+    for is_long, run in itertools.groupby(entries, lambda each: len(each) > _PART_OF_PARAMETER):
+        listed = list(run)
+        ends = itertools.accumulate(map(len, listed))
+        for _, part in itertools.groupby(listed, lambda _: next(ends) // _PART_OF_PARAMETER):
+            text = ", ".join(part)
+            yield text if is_long else f"{stars}{SUPPORT}.read_part({text.join(brackets)!r})"
+
+
 class ValueWriter:
     def __init__(self, linker: Linker, shared: set[int]) -> None:
         """`shared` are the ids of objects that are reached more than once."""
@@ -234,6 +247,7 @@ class ValueWriter:
         self._has_own_hooks: Callable[[Any], bool] = functools.cache(has_own_hooks)
         forget_hashing()
         self._attached = 0
+        self._is_in_parameter = False
         self._arrays = package_values.arrays_to_send(shared)
         self._linker = linker
         self._shared = shared
@@ -388,7 +402,7 @@ class ValueWriter:
         if expression := self._long(value):
             return expression
         if kind is list:
-            return f"[{self._items(value, module)}]"
+            return self._display("[]", (self.write(each, module) for each in value))
         if kind is tuple:
             return f"({self._items(value, module)})"
         if kind is dict:
@@ -475,7 +489,23 @@ class ValueWriter:
 
     def _pairs(self, pairs: Iterable[tuple[Any, Any]], module: str) -> str:
         written = (f"{self.write(k, module)}: {self.write(v, module)}" for k, v in pairs)
-        return f"{{{', '.join(written)}}}"
+        return self._display("{}", written)
+
+    def _display(self, brackets: str, entries: Iterable[str]) -> str:
+        """Compiling takes over 100 bytes for each character, so a long parameter goes in parts."""
+        written = list(entries)
+        if self._is_in_parameter and sum(map(len, written)) > 2 * _PART_OF_PARAMETER:
+            written = list(_in_parts(brackets, written))
+        return ", ".join(written).join(brackets)
+
+    @contextlib.contextmanager
+    def in_parameter(self, is_in_it: bool) -> Iterator[None]:
+        """All else becomes source, of which the cluster's analyses must see every name."""
+        before, self._is_in_parameter = self._is_in_parameter, is_in_it
+        try:
+            yield
+        finally:
+            self._is_in_parameter = before
 
     def _foreign(self, kind: Kind, sample: Any, plain: str) -> str:
         self.foreign.setdefault(kind, []).append(sample)

@@ -66,6 +66,13 @@ def differs(owner: Any, now: dict[str, Any], first: dict[str, Any]) -> bool:
     return False
 
 
+def assume_no_terminal() -> None:
+    """For the text of a result, once the job has ended: Python's size for a pipe."""
+    for name, module in list(sys.modules.items()):
+        if name.partition(".")[0] in ("pandas", "shutil") and "get_terminal_size" in vars(module):
+            vars(module)["get_terminal_size"] = lambda *_, **__: os.terminal_size((80, 24))
+
+
 def has_patches() -> bool:
     """Whether the job has changed a module or a class that pieces have their own of."""
     watch_new_modules()

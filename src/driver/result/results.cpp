@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/packages.h"
 #include "driver/result/identities.h"
 #include "driver/result/json_form.h"
 #include "driver/support.h"
@@ -113,7 +114,10 @@ std::vector<std::string> lines_of(const JobRequest& request, const std::string& 
 Bytes encode_result(py::handle value, ResultFormat format) {
   try {
     if (format == ResultFormat::kPickle) return pickled(value);
-    if (format == ResultFormat::kRepr) return text_of(py::repr(value));
+    if (format == ResultFormat::kRepr) {
+      if (has_packages()) library_object("_packages.assume_no_terminal")();
+      return text_of(py::repr(value));
+    }
     return text_of(library_object("json.dumps")(for_json(value)));
   } catch (const py::error_already_set& error) {
     refuse_result(error);

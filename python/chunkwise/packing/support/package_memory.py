@@ -197,9 +197,22 @@ def _narrowed(views: list[Any], origin: int, axes: Any) -> tuple[int, list[Any]]
     return end, places
 
 
+def _lying_together(views: list[Any]) -> list[list[Any]]:
+    """In groups between which lies memory that none of them spans."""
+    groups: list[list[Any]] = []
+    reached = -1
+    for view in sorted(views, key=_bounds_of):
+        low, high = _bounds_of(view)
+        if low > reached:
+            groups.append([])
+        groups[-1].append(view)
+        reached = max(reached, high)
+    return groups
+
+
 class PartOfBase:
-    """Is sent in place of a root whose `views` overlap. It spans them, holds only their items, and
-    has narrower gaps if they all skip the same ones."""
+    """Is sent in place of a root whose `views` overlap. It spans each group of them, holds only
+    their items, and has narrower gaps if all in a group skip the same ones."""
 
     def __init__(self, root: Any, views: list[Any]) -> None:
         self.root, size = root, root.itemsize
@@ -208,18 +221,24 @@ class PartOfBase:
         if any(each.dtype.names or each.itemsize != size for each in (root, *views)):
             return
         grid = sorted((step, n) for step, n in zip(root.strides, root.shape) if n > 1)
-        ways = (
-            _narrowed(views, min(_bounds_of(each)[0] for each in views), [(size, sys.maxsize)]),
-            _narrowed(views, _bounds_of(root)[0], grid),
-        )
-        end, places = min(filter(None, ways), key=lambda way: way[0], default=(0, []))
-        if not places or (not root.dtype.hasobject and root.nbytes <= 4 * end):
+        placed, end = [], 0
+        for group in _lying_together(views):
+            ways = (
+                _narrowed(group, min(_bounds_of(each)[0] for each in group), [(size, sys.maxsize)]),
+                _narrowed(group, _bounds_of(root)[0], grid),
+            )
+            length, places = min(filter(None, ways), key=lambda way: way[0], default=(0, []))
+            if not places:
+                return
+            shift = end + (_extent_of(group[0])[0] - places[0][0] - end) % _ALIGNMENT
+            placed += [(view, shift + at, strides) for view, (at, strides) in zip(group, places)]
+            end = shift + length
+        if not root.dtype.hasobject and root.nbytes <= 4 * end:
             return
         numpy = sys.modules["numpy"]
-        shift = (_extent_of(views[0])[0] - places[0][0]) % _ALIGNMENT
-        self.items = numpy.zeros(-(-(shift + end) // size), root.dtype)
-        for view, (offset, strides) in zip(views, places):
-            place = self._places[_extent_of(view)] = shift + offset, strides
+        self.items = numpy.zeros(-(-end // size), root.dtype)
+        for view, *place in placed:
+            self._places[_extent_of(view)] = tuple(place)
             numpy.ndarray(view.shape, view.dtype, self.items, *place)[...] = view
         self.items.setflags(write=root.flags.writeable)
 

@@ -6,6 +6,7 @@ import collections
 import functools
 import itertools
 import json
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -24,6 +25,11 @@ def read_list(text: str) -> Any:
     if text.startswith("["):
         return json.loads(text)
     return array.array(text[0], bytes.fromhex(text[2:])).tolist()
+
+
+def read_part(text: str) -> Any:
+    """Of a parameter's expression, with the same names."""
+    return eval(text, sys._getframe(1).f_globals)
 
 
 def read_bits(bits: int) -> list[int]:
