@@ -19,7 +19,7 @@ from typing import Any
 from .cores import usable_cores
 from .database import Database
 from .errors import InvalidInput
-from .frames import Digits, count_digits, pages_to_arrow
+from .frames import Digits, count_digits, page_in_slices
 from .job import Snapshot
 from .records import Record, unpack_lazily
 from .table import Table
@@ -28,6 +28,7 @@ _BATCH_RECORDS = 500
 _CACHED_TEXTS = 200_000  # Of all columns.
 _LONGEST_CACHED = 100
 _PAGE_RECORDS = 1 << 19
+_SLICE_BYTES = 16 << 20
 _ROW_GROUP_BYTES = 64 << 20
 # What a spreadsheet or `load` would take for something other than text.
 _DATE = r"""
@@ -160,16 +161,17 @@ def write_csv(table: Table, part: Part) -> int:
 
 def write_parquet(table: Table, part: Part) -> int:
     pages = table._pages({"limit": _PAGE_RECORDS}, part.columns, **part.scan)
-    group, count = [pages_to_arrow([next(pages)], part.digits)], 0
+    slices = (each for page in pages for each in page_in_slices(page, part.digits, _SLICE_BYTES))
+    group, count = [next(slices)], 0
     import pyarrow.parquet
 
     with pyarrow.parquet.ParquetWriter(part.file, group[0].schema, write_page_checksum=True) as out:
-        for page in itertools.chain(pages, [None]):
-            if page is None or sum(each.nbytes for each in group) >= _ROW_GROUP_BYTES:
+        for more in itertools.chain(slices, [None]):
+            if more is None or sum(each.nbytes for each in group) >= _ROW_GROUP_BYTES:
                 out.write_table(pyarrow.concat_tables(group))
                 group, count = [], count + sum(map(len, group))
-            if page is not None:
-                group.append(pages_to_arrow([page], part.digits))
+            if more is not None:
+                group.append(more)
     return count
 
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 import importlib
+import itertools
 import numbers
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
@@ -25,16 +26,16 @@ def _library(name: str) -> Any:
         raise InvalidInput(f"this needs {name}: pip install {name}") from None
 
 
-def _nulls(column: PackedColumn) -> Any:
-    return _library("numpy").frombuffer(column.nulls, bool) if 1 in column.nulls else None
+def _nulls(column: PackedColumn, rows: slice) -> Any:
+    return _library("numpy").frombuffer(column.nulls, bool)[rows] if 1 in column.nulls else None
 
 
-def _arrow_array(column: PackedColumn) -> Any:
+def _arrow_array(column: PackedColumn, rows: slice = slice(None)) -> Any:
     pyarrow, numpy = _library("pyarrow"), _library("numpy")
     if column.type in _NUMPY_TYPES:
         kind = pyarrow.timestamp("us", "UTC") if column.type == "timestamp" else None
         values = numpy.frombuffer(column.values, _NUMPY_TYPES[column.type])
-        return pyarrow.array(values, kind, mask=_nulls(column))
+        return pyarrow.array(values[rows], kind, mask=_nulls(column, rows))
     offsets = column.offsets or bytes(4)
     entries = pyarrow.Array.from_buffers(
         pyarrow.binary() if column.type == "bytes" else pyarrow.string(),
@@ -44,7 +45,7 @@ def _arrow_array(column: PackedColumn) -> Any:
     codes = (
         numpy.frombuffer(column.values, "uint32") if column.values else numpy.arange(len(entries))
     )
-    return entries.take(pyarrow.array(codes, mask=_nulls(column)))
+    return entries.take(pyarrow.array(codes[rows], mask=_nulls(column, rows)))
 
 
 def _without_exponent(text: str | None) -> str | None:
@@ -96,11 +97,31 @@ def count_digits(page: bytes) -> dict[str, Digits]:
     return {each.name: _measure_decimals(each.name, _arrow_array(each))[1] for each in columns}
 
 
-def pages_to_arrow(pages: Iterable[bytes], digits: Mapping[str, Digits] = {}) -> Any:
+def pages_to_arrow(pages: Iterable[bytes]) -> Any:
+    return _to_arrow(_by_column(pages), {}, slice(None))
+
+
+def page_in_slices(page: bytes, digits: Mapping[str, Digits], size: int) -> Iterator[Any]:
+    """Arrow tables with about `size` bytes of the texts that the page has once for many records.
+    At least one."""
+    numpy, (count, columns) = _library("numpy"), unpack_columns(page)
+    sizes = numpy.zeros(count, "int64")
+    for column in columns:
+        if column.values and len(column.offsets) > 4:
+            lengths = numpy.diff(numpy.frombuffer(column.offsets, "uint32"))
+            sizes += lengths.take(numpy.frombuffer(column.values, "uint32"), mode="clip")
+    cuts = numpy.flatnonzero(numpy.diff(sizes.cumsum() // size)) + 1
+    for bounds in itertools.pairwise([0, *cuts, count]):
+        yield _to_arrow(([each] for each in columns), digits, slice(*bounds))
+
+
+def _to_arrow(
+    columns: Iterable[Sequence[PackedColumn]], digits: Mapping[str, Digits], rows: slice
+) -> Any:
     pyarrow = _library("pyarrow")
     arrays = {}
-    for parts in _by_column(pages):
-        name, array = parts[0].name, pyarrow.chunked_array(list(map(_arrow_array, parts)))
+    for parts in columns:
+        name, array = parts[0].name, pyarrow.chunked_array([_arrow_array(p, rows) for p in parts])
         arrays[name] = (
             _arrow_decimals(name, array, digits.get(name)) if parts[0].type == "decimal" else array
         )

@@ -110,14 +110,14 @@ def test_an_export_writes_as_it_reads(table, pyarrow, tmp_path, monkeypatch):
     source, held = table({"id": "int", "sum": "decimal"}, "id", rows), []
     monkeypatch.setattr(export, "_PAGE_RECORDS", 100)
     monkeypatch.setattr(export, "_ROW_GROUP_BYTES", 5000)
-    convert, before = export.pages_to_arrow, pyarrow.total_allocated_bytes()
+    convert, before = export.page_in_slices, pyarrow.total_allocated_bytes()
 
     def watch(*arguments):
         held.append(pyarrow.total_allocated_bytes() - before)
         source.write([{"id": 4998, "sum": Decimal("0.00001")}])
         return convert(*arguments)
 
-    monkeypatch.setattr(export, "pages_to_arrow", watch)
+    monkeypatch.setattr(export, "page_in_slices", watch)
     assert export.export(source, tmp_path / "a.parquet", None, None, False) == 5000
     assert pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist() == rows
     assert (

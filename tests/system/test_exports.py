@@ -250,3 +250,15 @@ def test_a_series_or_frame_in_a_result_keeps_its_labels_and_values():
     assert chunkwise.to_pandas(sums).to_dict("list") == {"key": ["a", "b"], "value": [5, 7]}
     framed = chunkwise.to_pandas(sums.to_frame())
     assert framed.to_dict("list") == {"shop": ["a", "b"], "n": [5, 7]}
+
+
+def test_a_text_that_many_records_share_is_expanded_a_slice_at_a_time(table, tmp_path, monkeypatch):
+    parquet = pytest.importorskip("pyarrow.parquet")
+    for limit in "_SLICE_BYTES", "_ROW_GROUP_BYTES":
+        monkeypatch.setattr(f"chunkwise.export.{limit}", 100_000)
+    records = [{"id": n, "text": "x" * 1000 if n % 9 else None} for n in range(3000)]
+    made = table({"id": "int", "text": "str?"}, "id")
+    made.load(records)
+    export_table(made, tmp_path / "a.parquet", None, None, False)
+    written = parquet.ParquetFile(tmp_path / "a.parquet")
+    assert written.read().to_pylist() == records and written.num_row_groups >= 10
