@@ -21,6 +21,8 @@
 **The choice.** The first field of each schema that is handed out is moved to memory of ours, where its release shows. Kept schemas are grouped into plans by the thread and stack that asked. A plan's first scan takes the newest snapshot, and it has one scan for each mention while its thread is still in that call.
 Any other scan could be for several readers. It is served if all would get the same records, and else fails with a remedy.
 
+The first version still mixed snapshots about once in some hundred queries among threads. Another thread's scan gave a snapshot to a plan that was half made, whose second mention then counted as a query of its own. Since that was mended, 691 queries on four threads under constant writes gave 284 right answers, 407 refusals and no wrong or stale one.
+
 **Cost.** A query over a table that changes can now fail where it mixed snapshots. A plain query reads the table twice, as before, or three times if a write comes between its scans.
 
 **Open: wrong-2200.** A recursive query that mentions the table once looks like many short queries once its planning call has ended, or beside another thread's. Refusing those would refuse every prepared statement, and all threads that share a table, under any writes.

@@ -56,6 +56,7 @@ class _Offer:
     """A stream that was handed out."""
 
     schema: Any
+    snapshot: int  # The newest when it was opened.
     thread: int | None  # None for a reader's own thread, which runs no Python.
     stack: Stack
     is_read: bool = False
@@ -135,7 +136,7 @@ class Streams:
         def batches() -> Iterator[Any]:
             with self._lock:
                 offer.is_read = True
-                first, *others = sorted(self._snapshots_for(offer, newest))
+                first, *others = sorted(self._snapshots_for(offer))
             chosen = records if first == newest and not is_bound else read(first, False)[0]
             if not all(read(other, False)[0].equals(chosen) for other in others):
                 raise InvalidInput(
@@ -150,7 +151,7 @@ class Streams:
                 (records, newest), is_bound = read(None, False), False
             types = {each.name: each.type for each in _readable(records).schema} | kept
             thread = threading.get_ident() if caller else None
-            offer = _Offer(pyarrow.schema(types), thread, _stack_of(caller))
+            offer = _Offer(pyarrow.schema(types), newest, thread, _stack_of(caller))
             offer.batches = weakref.ref(source := batches())
             self._open.append(offer)
         reader = pyarrow.RecordBatchReader.from_batches(offer.schema, source)
@@ -174,15 +175,19 @@ class Streams:
                 self._plan_of(offer).mentions.append(offer)
 
     def _plan_of(self, mention: _Offer) -> _Plan:
+        new = _Plan(mention.thread or 0, mention.stack)
         for plan in self._plans:
             if plan.thread == mention.thread:
                 if plan.stack == mention.stack and plan.snapshot is None:
                     return plan
+                if plan.stack == mention.stack and plan.scans == 0:
+                    # Another thread's scan may have given it a snapshot while it was half made.
+                    new.mentions = plan.mentions.copy()
                 plan.stack = None
-        self._plans.append(_Plan(mention.thread or 0, mention.stack))
-        return self._plans[-1]
+        self._plans.append(new)
+        return new
 
-    def _snapshots_for(self, scan: _Offer, newest: int) -> set[int]:
+    def _snapshots_for(self, scan: _Offer) -> set[int]:
         """One for each reader that the scan may be for."""
         self._find_plans()
         running = [plan for plan in self._plans if plan.is_running()]
@@ -197,12 +202,13 @@ class Streams:
         if len(askers) > 1 and all(len(plan.mentions) == 1 for plan in askers):
             askers = running = []
         for plan in askers:
-            plan.snapshot = newest if plan.snapshot is None else plan.snapshot
+            if plan.snapshot is None:
+                plan.snapshot = max(offer.snapshot for offer in (scan, *plan.mentions))
         snapshots = {plan.snapshot or 0 for plan in askers}
         if len(askers) == len(running) == 1 and running[0].has_scans_left():
             running[0].scans += 1
             return snapshots
-        return snapshots | {newest}
+        return snapshots | {scan.snapshot}
 
 
 def _readable(records: Any) -> Any:

@@ -57,10 +57,9 @@ def test_a_rule_comes_back_beside_changes_that_it_does_not_read(notebook):
 
 
 ACCOUNTS = """
-import itertools
 OPENED = []
 class Account:
-    ids, made = itertools.count(), 0
+    ids, made = iter(range(999)), 0
     def __init__(self):
         self.id, self.total = next(Account.ids), 0
         Account.made += 1
