@@ -32,8 +32,11 @@ class Reign {
         observer_(store.view(), settings),
         executor_(env, store, observer_, settings) {
     observer_.note_first_layout(store.leader_layout().freeze());
-    store.on_leader_layout_change(
-        [this](const LayoutChange& change) { observer_.note_change(change); });
+    store.on_leader_layout_change([this](const LayoutChange& change) {
+      observer_.note_change(change);
+      // Changes wait for a second node to have its seat.
+      if (!change.nodes.empty() && store_.member().status().seats.size() == 1) finished_.notify();
+    });
   }
   ~Reign() { store_.on_leader_layout_change({}); }
 
@@ -108,7 +111,7 @@ class Reign {
       if (!seat.in_touch) out_of_touch.insert(seat.address);
     }
     std::vector<Address> voters = balance::choose_voters(layout, survey, current, out_of_touch);
-    std::vector<Address> learners = balance::choose_learners(layout, voters);
+    std::vector<Address> learners = balance::choose_learners(layout, voters, log.seats);
     if (!std::ranges::is_permutation(voters, current) ||
         !std::ranges::is_permutation(learners, learning)) {
       member_change_.spawn(change_voters(std::move(voters), std::move(learners)));
@@ -121,7 +124,9 @@ class Reign {
       member_change_.spawn(dedicate_nodes(std::move(dedicate)));
     }
     for (NodeId node : balance::nodes_to_remove(layout, survey, current)) {
-      if (!store_.holds_chunks(node)) member_change_.spawn(remove(*layout.node(node)));
+      const NodeInfo& leaving = *layout.node(node);
+      if (!store_.holds_chunks(node) && !balance::has_second_log_alone(leaving.address, log.seats))
+        member_change_.spawn(remove(leaving));
     }
   }
 
@@ -165,6 +170,7 @@ class Balancer::Impl {
  public:
   Impl(Env& env, StoreNode& store, BalanceSettings settings, TimeOfDay time)
       : env_(env), store_(store), settings_(settings), time_of_day_(std::move(time)) {
+    store.member().await_copies_while([&store] { return store.leader_layout().copies() > 1; });
     tasks_.spawn(run());
   }
 

@@ -7,6 +7,7 @@
 #include "balance/settings.h"
 #include "balance/survey.h"
 #include "cluster/layout.h"
+#include "log/status.h"
 
 namespace chunkwise::balance {
 
@@ -21,8 +22,12 @@ std::vector<Action> plan(const Layout& layout, const Survey& survey,
 std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
                                    std::vector<Address> current,
                                    const std::set<Address>& out_of_touch = {});
-// A lone voter's disk must not be the only one with the log, so the other node keeps a copy.
-std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters);
+// A lone voter's disk must not be the only one with the log, so the other nodes keep copies. Those
+// that have `seats` keep them until they have left the cluster, or others have got their votes.
+std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters,
+                                     std::span<const LogSeatStatus> seats);
+// Whether it is the only learner that has the log, and another is on its way to having it.
+bool has_second_log_alone(const Address& node, std::span<const LogSeatStatus> seats);
 
 // The voters, if the cluster has so many other nodes that it can keep them for the log alone.
 std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,

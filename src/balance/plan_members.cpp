@@ -1,5 +1,6 @@
 // Who votes in the log, and who leaves the cluster.
 #include <algorithm>
+#include <ranges>
 
 #include "balance/plan.h"
 #include "cluster/pools.h"
@@ -7,6 +8,9 @@
 namespace chunkwise::balance {
 
 namespace {
+
+// Two that are being drained, and two to take their places.
+constexpr size_t kMostLearners = 4;
 
 class Electorate {
  public:
@@ -80,6 +84,12 @@ class Electorate {
       return condition.health < Health::kLost && !condition.disk_failing;
     };
     size_t wanted = wanted_voters(layout_, is_fit);
+    // Nor does one that is gone for good keep the seat that stands in the way of its removal.
+    const auto is_remembered = [&](const NodeInfo& node) {
+      return !node.draining && survey_.nodes.at(node.id).health < Health::kForgotten;
+    };
+    if (std::ranges::count_if(layout_.nodes() | std::views::values, is_remembered) < 5)
+      wanted = std::min<size_t>(wanted, 3);
     const auto is_draining = [&](const Address& voter) {
       const NodeInfo* node = layout_.node_at(voter);
       return node != nullptr && node->draining;
@@ -168,13 +178,37 @@ std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
   return Electorate(layout, survey, std::move(current)).choose(out_of_touch);
 }
 
-std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters) {
-  std::vector<Address> learners;
-  if (voters.size() > 1 || layout.nodes().size() > kCopies) return learners;
+std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters,
+                                     std::span<const LogSeatStatus> seats) {
+  const auto is_seated = [&](const NodeInfo& node) {
+    return std::ranges::count(seats, node.address, &LogSeatStatus::address) > 0;
+  };
+  const bool is_alone = std::ranges::count(seats, true, &LogSeatStatus::voter) == 1;
+  std::vector<const NodeInfo*> others;
   for (const auto& [id, node] : layout.nodes()) {
-    if (node.address != voters.front()) learners.push_back(node.address);
+    if (std::ranges::count(voters, node.address) > 0) continue;
+    if (voters.size() == 1 || (is_alone && is_seated(node))) others.push_back(&node);
+  }
+  std::ranges::sort(others, {}, [&](const NodeInfo* node) {
+    return std::tuple(!is_seated(*node), node->draining, node->id);
+  });
+  std::vector<Address> learners;
+  for (const NodeInfo* node : others | std::views::take(kMostLearners)) {
+    learners.push_back(node->address);
   }
   return learners;
+}
+
+bool has_second_log_alone(const Address& node, std::span<const LogSeatStatus> seats) {
+  bool has_it = false;
+  bool has_successor = false;
+  for (const LogSeatStatus& seat : seats) {
+    if (seat.voter || !seat.in_touch) continue;
+    const bool is_sound = seat.standing == Standing::kSound;
+    if (is_sound && seat.address != node) return false;
+    (is_sound ? has_it : has_successor) = true;
+  }
+  return has_it && has_successor;
 }
 
 std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,

@@ -68,7 +68,8 @@ struct Group {
 
 }  // namespace
 
-// Lost nodes count: five voters of whom one is dead survive as much as three live ones.
+// Lost nodes count: five voters of whom one is dead survive as much as three live ones. With two
+// dead they survive less.
 size_t wanted_voters(const Layout& layout, const NodeFilter& fit) {
   size_t staying = 0;
   Group able;
@@ -78,6 +79,7 @@ size_t wanted_voters(const Layout& layout, const NodeFilter& fit) {
     if (fit(node)) able.add(node);
   }
   if (staying < 5) return staying < 3 ? 1 : 3;
+  if (able.nodes.size() == 3) return 3;
   const bool is_lopsided =
       able.nodes.size() >= 5 && (able.machines.is_lopsided() || able.domains.is_lopsided());
   return is_lopsided ? 3 : 5;

@@ -8,8 +8,8 @@
 
 namespace chunkwise {
 
-// How many voters the commit log should have: five, three or one. Three where five would give one
-// of three machines or domains a majority, going by the nodes that are `fit` to vote.
+// How many voters the commit log should have: five, three or one. Three where only three nodes are
+// `fit` to vote, or where five of those would give one of three machines or domains a majority.
 size_t wanted_voters(const Layout& layout, const NodeFilter& fit);
 
 struct Pool {

@@ -45,25 +45,29 @@ std::vector<NodeId> CopyCounter::whole_copies(const Range& range, const Roll& ro
   return nodes;
 }
 
-bool CopyCounter::log_is_mending(Spread wanted) const {
-  const size_t majority = majority_of(member_.voters().size());
-  if (member_.voters().size() < kCopies) return false;
+bool CopyCounter::log_is_mending(Spread wanted, const Roll& roll) const {
+  const Layout& layout = state_.layout();
+  const size_t voters = member_.voters().size();
+  const size_t majority = majority_of(voters);
   size_t sound = 0;
-  size_t recovering = 0;
   std::map<std::string_view, size_t> in_domain;
   std::map<std::string_view, size_t> on_machine;
+  size_t most_in_a_domain = 0;
   size_t most_on_a_machine = 0;
   for (const LogSeatStatus& seat : member_.status().seats) {
-    const NodeInfo* node = state_.layout().node_at(seat.address);
-    if (!seat.voter || !seat.in_touch || node == nullptr) continue;
-    if (++in_domain[node->domain] >= majority && wanted.domains == kCopies) return true;
-    most_on_a_machine =
-        std::max(most_on_a_machine, on_machine[node->machine] += seat.standing == Standing::kSound);
-    ++(seat.standing == Standing::kSound ? sound : recovering);
+    const NodeInfo* node = layout.node_at(seat.address);
+    if ((!seat.voter && voters >= kCopies) || !seat.in_touch || node == nullptr) continue;
+    most_in_a_domain = std::max(most_in_a_domain, ++in_domain[node->domain]);
+    if (seat.standing != Standing::kSound || !roll.present.contains(node->id)) continue;
+    most_on_a_machine = std::max(most_on_a_machine, ++on_machine[node->machine]);
+    ++sound;
   }
-  if (wanted.machines == kCopies && most_on_a_machine > 1 && sound - most_on_a_machine < majority)
-    return true;
-  return recovering > 0 && sound <= majority;
+  if (voters < kCopies) {
+    const auto is_present = [&](const NodeInfo& node) { return roll.present.contains(node.id); };
+    return member_.awaits_copies() && (sound < 2 || wanted_voters(layout, is_present) > voters);
+  }
+  return sound <= majority || (wanted.domains == kCopies && most_in_a_domain >= majority) ||
+         (wanted.machines == kCopies && sound - most_on_a_machine < majority);
 }
 
 Task<uint64_t> CopyCounter::count_short_ranges() {
@@ -72,7 +76,9 @@ Task<uint64_t> CopyCounter::count_short_ranges() {
   const Spread up = keeper_.spread_up();
   // A machine that is down counts: more copies on the others' disks do not make up for it.
   const size_t machines = widest_spread(layout, std::not_fn(&NodeInfo::draining)).machines;
-  if (log_is_mending({machines, up.domains})) co_return layout.ranges().size();
+  // With no table, the log still has the users.
+  if (log_is_mending({machines, up.domains}, roll))
+    co_return std::max<uint64_t>(layout.ranges().size(), 1);
   const auto are_too_few = [&](const std::vector<NodeId>& copies) {
     const Spread spread = spread_of(layout, copies);
     return copies.size() < layout.copies() || spread < up || spread.machines < machines;

@@ -38,7 +38,7 @@ class CopyCounter {
   std::string why_needed(const std::set<NodeId>& stopping, const Roll& others) const;
   Task<Roll> call_roll();
   // Whether it has yet to become able to lose a disk, or one of three machines or domains.
-  bool log_is_mending(Spread wanted) const;
+  bool log_is_mending(Spread wanted, const Roll& roll) const;
   std::vector<NodeId> whole_copies(const Range& range, const Roll& roll) const;
 
   Env& env_;

@@ -32,6 +32,10 @@ void Landmark::forget() {
   write_at_once();
 }
 
+void Landmark::end_trust() {
+  if (std::exchange(stored_.trusted, false)) write_at_once();
+}
+
 void Landmark::set_seeded(bool seeded) {
   if (std::exchange(stored_.seeded, seeded) != seeded && stamp().epoch) write_at_once();
 }

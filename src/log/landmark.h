@@ -32,6 +32,8 @@ class Landmark {
   }
   // An operator has accepted that it may be lost.
   void forget();
+  // That was said of the disk as it was then, and this may be an old image of it.
+  void end_trust();
 
  private:
   Task<> load_and_keep();

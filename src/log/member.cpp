@@ -40,6 +40,8 @@ class LogMember::Impl {
     screen_ = std::move(screen);
   }
   void give_notices(std::function<Bytes()> notice) { notice_ = std::move(notice); }
+  void await_copies_while(std::function<bool()> is_due) { is_copy_due_ = std::move(is_due); }
+  bool awaits_copies() const { return is_copy_due_(); }
   void note_earlier_seeds() { had_seeds_ = true; }
   void note_data_held(Epoch through) { data_held_ = through; }
 
@@ -117,7 +119,10 @@ class LogMember::Impl {
 
   Task<> wait_for_copy(Epoch epoch) {
     if (is_leader()) {
-      co_await wait_while_lacking([this, epoch] { return raft_->all_learners_lack(epoch); });
+      co_await wait_while_lacking([this, epoch] {
+        const bool is_alone = raft_->log().membership().seats.size() == 1;
+        return is_alone ? awaits_copies() : raft_->all_learners_lack(epoch);
+      });
     } else if (referrer_ != nullptr && raft::Tally(referrer_->members().size()).needs_witnesses() &&
                (!raft_ || std::min(applied_.epoch, raft_->synced()) < epoch)) {
       co_await referrer_->wait_for_copy(epoch);
@@ -209,6 +214,9 @@ class LogMember::Impl {
       spdlog::info("{} cannot vouch for its commit log, and is recovering", env_.address());
     }
     co_await landmark_.loaded();
+    // Its seeds may all have left the cluster.
+    if (referrer_ != nullptr) referrer_->suggest(landmark_.voters());
+    if (seeds_.empty() && start.state.standing == Standing::kDoubtful) landmark_.end_trust();
     note_protocol_of(start.log);
     raft_.emplace(std::move(start), seeds_, settings_, env_.random().next());
     raft_->set_landmark(landmark_.stamp());
@@ -528,6 +536,7 @@ class LogMember::Impl {
   bool had_seeds_ = false;
   std::function<void(std::string_view)> screen_;
   std::function<Bytes()> notice_;
+  std::function<bool()> is_copy_due_ = [] { return false; };
   std::optional<raft::Raft> raft_;  // None until the disk has been read.
   raft::Proposals proposals_;
   Stamp applied_;
@@ -584,6 +593,12 @@ Task<> LogMember::reach(Epoch epoch) {
 }
 Task<> LogMember::wait_for_copy(Epoch epoch) {
   return impl_->wait_for_copy(epoch);
+}
+void LogMember::await_copies_while(std::function<bool()> is_due) {
+  impl_->await_copies_while(std::move(is_due));
+}
+bool LogMember::awaits_copies() const {
+  return impl_->awaits_copies();
 }
 std::vector<Address> LogMember::voters() const {
   return impl_->voters();

@@ -58,9 +58,12 @@ class LogMember {
   Stamp applied() const;
   // Waits until applied().epoch is at least `epoch`. Bound it with `until`.
   Task<> reach(Epoch epoch);
-  // A lone voter commits by itself. If it has learners, this waits until one of them has synced
-  // `epoch`, which is committed. Any node may call it. Bound it with `until`.
+  // A lone voter commits by itself. If it has learners or awaits copies, this waits until another
+  // member has synced `epoch`, which is committed. Any node may call it. Bound it with `until`.
   Task<> wait_for_copy(Epoch epoch);
+  // For whoever seats members. `is_due` says whether the machine's state calls for a second one.
+  void await_copies_while(std::function<bool()> is_due);
+  bool awaits_copies() const;
   // The voters of the newest membership that it has; none on a node outside the log.
   std::vector<Address> voters() const;
   // On the leader: how long each other member now takes to answer it.

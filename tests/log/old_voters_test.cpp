@@ -366,6 +366,30 @@ TEST(OldVoters, AFounderWithoutSeedsIsStoppedAndNobodyJoinsIt) {
   EXPECT_TRUE(log.contents().contains("kept"));
 }
 
+TEST(OldVoters, AFounderWithoutSeedsIsStoppedThoughItsDiskWasOnceTrusted) {
+  LogCluster log(1, 1, 2);
+  run_without_seeds(log, 0);
+  const DiskCopy early = log.node(0).copy_disk();
+  log.write("given up");
+  log.replace_disk(0, early, /*keep_mark=*/true);
+  log.client = std::make_unique<LogClient>(log.simulator.env(), log.addresses);
+  log.simulator.run_for(3s);
+  ASSERT_FALSE(log.leader());
+  log.trust_disks({"n1", "n2"});
+  log.simulator.run_for(2s);
+  const DiskCopy alone = log.node(0).copy_disk();
+  log.set_voters(log.addresses);
+  log.write("kept");
+  log.simulator.run_for(2s);
+  power_cut(log);
+  log.node(0).restore_disk(alone);
+  log.node(0).start();
+  log.wait_for_leader();
+  start(log, 1);
+  log.simulator.run_for(10s);
+  EXPECT_THAT(log.node(0).halt_reason(), HasSubstr("started on an old disk"));
+}
+
 // The log grows and shrinks at random. Then one disk goes back to any moment of any change, and the
 // nodes return from a power cut in any order.
 TEST(OldVoters, NoEarlierMomentStartsASecondHistory) {
