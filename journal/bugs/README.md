@@ -472,6 +472,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-1024: A scan of a whole table leaves no audit event](hole-1024-scans-are-not-audited.md)
 - [hole-1140: A reject that was deleted and purged was written again](hole-1140-an-erased-reject-came-back.md)
 - [wrong-1181: A node served while it had files that had missed a purge](wrong-1181-files-that-missed-a-purge.md)
+- [hole-1965: a purge left erased keys outside the records, and did not say so](hole-1965-erased-keys-outside-the-records.md)
 
 ## Something had no bound, or one that all users shared
 
@@ -714,6 +715,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
 - [New folders and exports were not synced into their parents](loss-73-names-that-were-not-synced.md)
 - [loss-485: Audit events of 0.4 were lost as disks were replaced in turn](loss-485-audit-events-of-release-4.md)
+- [loss-2104, loss-2106: changes were acknowledged with the commit log on one disk](loss-2104-a-log-on-one-disk.md)
+- [hang-2141, hang-2101: `status` let the next disk go while the log could not spare it](hang-2141-status-called-a-short-log-safe.md)
 
 ## A node could not tell which cluster or history it had
 
@@ -726,6 +729,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [A founder that was killed at once had spent `--found`](promise-60-a-founding-can-be-resumed.md)
 - [hang-1183: A client stopped at a node of another cluster](hang-1183-a-node-of-another-cluster.md)
+- [promise-2100: a forgotten node never joined again once its seeds had left](promise-2100-a-forgotten-node-asked-only-its-seeds.md)
+- [promise-2240: after one `trust-disks`, an old disk without seeds was never stopped](promise-2240-trust-that-never-ended.md)
 
 ## Another Python or library behaved otherwise
 

@@ -204,11 +204,30 @@ void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizo
   if (pool != nullptr) advance_in(*pool, unseen);
   for (const LayoutChange& change : unseen) {
     forget_derived();
+    note_former_bounds(change);
     if (pool == nullptr) layout_.apply(change);
     untrimmed_.add(change, layout_);
     announce(pool != nullptr && change.empty() ? nullptr : &change);
   }
   finish(horizon);
+}
+
+void ClusterView::note_former_bounds(const LayoutChange& change) {
+  constexpr size_t kMostKept = 4096;
+  for (const RangeId id : change.removed_ranges) {
+    const Range* range = layout_.range(id);
+    if (range == nullptr || !layout_.table(range->table)->last_purge.epoch) continue;
+    former_bounds_.emplace_back(change.epoch, range->table, range->keys.begin);
+    if (former_bounds_.size() > kMostKept) former_bounds_.pop_front();
+  }
+}
+
+std::set<Key> ClusterView::former_bounds(TableId table, Epoch epoch) const {
+  std::set<Key> bounds;
+  for (const auto& [replaced, owner, bound] : former_bounds_) {
+    if (owner == table && replaced > epoch) bounds.insert(bound);
+  }
+  return bounds;
 }
 
 void ClusterView::advance_in(LayoutPool& pool, std::span<const LayoutChange> changes) {

@@ -94,6 +94,9 @@ class ClusterView {
   Task<> until_wanting() { return wanted_.reach(epoch().next()); }
   // The listener is called for as long as the result is kept.
   [[nodiscard]] std::shared_ptr<void> listen(Listener listener);
+  // The keys at which ranges of a purged table began that were replaced after `epoch`. It knows
+  // only the last few thousand, and none from before the node started.
+  std::set<Key> former_bounds(TableId table, Epoch epoch) const;
 
   // Throws kUnreachable if the layout has no such node.
   const Address& address_of(NodeId node) const;
@@ -153,6 +156,7 @@ class ClusterView {
   std::vector<Address> suspects_of(const Range& range) const;
   Error no_majority_error(const Range& range) const;
   void advance_in(LayoutPool& pool, std::span<const LayoutChange> changes);
+  void note_former_bounds(const LayoutChange& change);
   void forget_derived();
   void finish(const Horizon& horizon);
   void announce(const LayoutChange* change);
@@ -170,6 +174,7 @@ class ClusterView {
   Epoch retention_;
   Horizon horizon_;
   ChangeAccounts untrimmed_;
+  std::deque<std::tuple<Epoch, TableId, Key>> former_bounds_;
   std::optional<ChangeAccount> awaited_;
   std::set<NodeId> suspects_;
   std::set<NodeId> unchecked_;

@@ -143,6 +143,34 @@ std::vector<Finding> find_usage(ApiContext& context, const Inquiry& inquiry) {
   return found;
 }
 
+// Files keep the bounds that their ranges had when they were written, though those have merged.
+Task<std::vector<Finding>> find_remains(ApiContext& context, Inquiry inquiry) {
+  co_await context.store.view().reach(Epoch{inquiry.round});
+  const Layout& layout = context.store.view().layout();
+  const TableInfo* table = layout.table_named(inquiry.table);
+  if (table == nullptr) co_return std::vector<Finding>();
+  std::set<Key> bounds = context.store.view().former_bounds(table->id, inquiry.epoch);
+  // These outlast a restart.
+  for (const ReplicaPtr& replica : context.store.replicas().replicas()) {
+    if (replica->label().table != table->id || replica->damaged()) continue;
+    for (const Layer& layer : replica->export_state().layers) {
+      if (layer.after >= table->last_purge.snapshot) continue;
+      for (const KeyInterval& keys : {layer.keys, layer.segment->label().keys}) {
+        bounds.insert({keys.begin, keys.end.value_or(Key())});
+      }
+    }
+  }
+  std::vector<Finding> found;
+  for (const Key& bound : bounds) {
+    if (layout.range_at(table->id, bound).keys.begin != bound)
+      found.push_back({0, to_text({{"bound", absl::Base64Escape(bound.bytes)}})});
+  }
+  for (const std::string& what : context.audit.remains_of(inquiry.table)) {
+    found.push_back({1, to_text({{"audit", what}})});
+  }
+  co_return found;
+}
+
 }  // namespace
 
 Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
@@ -179,6 +207,8 @@ Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
           context.store.purge_awaits(inquiry.epoch, table == nullptr ? TableId() : table->id);
       if (awaited.empty() && context.backups.files().hold_forgotten())
         awaited = "the files of kept results to go";
+      if (context.audit.awaits_purge(inquiry.epoch) && awaited.empty())
+        awaited = "its audit record to be written anew";
       if (awaited.empty() && context.scratch_purged < inquiry.epoch) {
         if (co_await context.jobs.has_abandoned_files()) awaited = "the files of ended jobs to go";
         if (awaited.empty()) context.scratch_purged = inquiry.epoch;
@@ -186,6 +216,8 @@ Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
       const Json said = fmt::format("{} waits for {}", context.env.address(), awaited);
       co_return std::vector<Finding>(awaited.empty() ? 0 : 1, {0, to_text(said)});
     }
+    case Topic::kRemains:
+      co_return co_await find_remains(context, std::move(inquiry));
     case Topic::kSuccession:
       context.book.note(inquiry.succession);
       co_return std::vector<Finding>{};

@@ -50,7 +50,8 @@ void Findings::merge(Findings other, const Inquiry& inquiry) {
   std::ranges::move(other.found, std::back_inserter(found));
   std::ranges::sort(found, std::greater());
   // Several nodes keep each event, and may list one job's result.
-  if (inquiry.topic == Topic::kJobs) found.erase(std::ranges::unique(found).begin(), found.end());
+  if (inquiry.topic == Topic::kJobs || inquiry.topic == Topic::kRemains)
+    found.erase(std::ranges::unique(found).begin(), found.end());
   if (inquiry.topic == Topic::kAudit) {
     found.erase(std::ranges::unique(found, AuditLine::is_same_event, &Finding::json).begin(),
                 found.end());

@@ -20,6 +20,7 @@ enum class Topic : uint8_t {
   kPurge,       // What the one of `epoch` waits for.
   kUsage,       // What each user has lately asked of each node.
   kSuccession,  // Nothing, but each node notes `succession`.
+  kRemains,     // What a purge has left, by the layout of version `round`. From protocol 7.
 };
 
 struct Finding {

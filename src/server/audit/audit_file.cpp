@@ -94,6 +94,21 @@ void AuditFile::append(std::string_view line) {
   file_ = std::move(file);
 }
 
+void AuditFile::amend(const std::function<std::optional<std::string>(std::string_view)>& amended) {
+  posix::require_same_folder(open_root_, root_);
+  file_.reset();
+  std::filesystem::remove(posix::Path(path_).concat(posix::kPartialSuffix));
+  for (const auto& [age, path] : files_by_age()) {
+    bool changes = false;
+    read_lines(open_lines(path), path,
+               [&](std::string_view line) { changes = changes || amended(line); });
+    if (!changes) continue;
+    require_room(file_size(path));
+    rewrite({path},
+            [&](std::string_view line) { return amended(line).value_or(std::string(line)); });
+  }
+}
+
 void AuditFile::rotate() {
   sync(path_);  // Under its next name, nothing would.
   const std::lock_guard lock(mutex_);
@@ -139,13 +154,16 @@ void AuditFile::rewrite(const std::vector<posix::Path>& files,
   const absl::Cleanup tidy = [&] { unlink(partial.c_str()); };
   posix::open(partial, O_WRONLY | O_CREAT);  // For its owner alone.
   std::ofstream kept(partial);
+  bool changes = files.size() > 1;
   for (const posix::Path& path : files) {
     read_lines(open_lines(path), path, [&](std::string_view line) {
-      if (const std::string rest = what_stays_of(line); !rest.empty()) kept << rest << '\n';
+      const std::string rest = what_stays_of(line);
+      if (!rest.empty()) kept << rest << '\n';
+      changes = changes || rest != line;
     });
   }
   if (!kept.flush()) posix::fail("write", partial);
-  if (files.size() == 1 && file_size(partial) == file_size(files.back())) return;
+  if (!changes) return;
   sync(partial);
   const std::lock_guard lock(mutex_);
   std::filesystem::rename(partial, files.back());

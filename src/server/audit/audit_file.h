@@ -1,7 +1,7 @@
 // Lines of the audit record on disk, within a number of bytes. They are appended to NAME.jsonl,
 // which becomes NAME.1.jsonl when it is full, and so on. Those older files are thinned out as
-// audit_shares.h says. Everything blocks, and throws if the disk fails. `append` is for one thread
-// at a time, and any may read meanwhile.
+// audit_shares.h says. Everything blocks, and throws if the disk fails. `append` and `amend` are
+// for one thread at a time, and any may read meanwhile.
 #pragma once
 
 #include <fstream>
@@ -24,6 +24,8 @@ class AuditFile {
   uint64_t file_bytes() const { return file_bytes_; }
 
   void append(std::string_view line);
+  // Replaces the lines for which `amended` gives another.
+  void amend(const std::function<std::optional<std::string>(std::string_view)>& amended);
   // Newer files come first. A line may come twice.
   void read(const Visitor& visit, const TimeFilter& is_wanted = {}) const;
 

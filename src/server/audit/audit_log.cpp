@@ -105,7 +105,7 @@ class Search {
 
 }  // namespace
 
-// `format` is for one thread at a time, and so is `write`.
+// `format` is for one thread at a time, and so are `write` and `purge`.
 class AuditLog::Files {
  public:
   Files(const std::filesystem::path& folder, uint64_t total_bytes, Credentials credentials)
@@ -123,11 +123,12 @@ class AuditLog::Files {
   }
 
   // Returns how many of them the disk took.
-  size_t write(const Lines& lines) {
+  size_t write(const Lines& lines, const AuditPurge& purge) {
     size_t count = 0;
     try {
       for (; count < lines.size(); ++count) {
-        (lines[count]->is_copy ? copies_ : own_).append(lines[count]->text);
+        const Line& line = *lines[count];
+        (line.is_copy ? copies_ : own_).append(purge.apply(line.text).value_or(line.text));
       }
       is_failing_ = false;
     } catch (const std::exception& error) {
@@ -136,6 +137,14 @@ class AuditLog::Files {
       }
     }
     return count;
+  }
+
+  AuditPurge::Remains purge(const AuditPurge& purge) {
+    AuditPurge::Remains remains;
+    for (AuditFile* file : {&own_, &copies_}) {
+      file->amend([&](std::string_view line) { return purge.apply(line, &remains); });
+    }
+    return remains;
   }
 
   void append(Json event) {
@@ -149,7 +158,7 @@ class AuditLog::Files {
   }
 
   void append_job(const JobSummary& job, const JobRequest& request,
-                  const std::set<std::string>& of_others) {
+                  const std::set<std::string>& of_others, Epoch epoch) {
     const std::string digest =
         credentials_.sign("source", encode(request.sources)).substr(0, kDigestDigits);
     if (known_sources_.emplace(job.user, digest).second) {
@@ -166,6 +175,7 @@ class AuditLog::Files {
                   {"parameters", request.parameters.substr(
                                      0, is_whole ? kWholeParameterBytes : kMostParameterBytes)}});
     event["function"] = job.function.substr(0, kMostParameterBytes);
+    if (epoch) event["epoch"] = epoch.value;
     if (!is_whole) event["parameters_sha256"] = Sha256().add(request.parameters).finish();
     if (!job.attachment_sha256.empty()) event["attachment_sha256"] = job.attachment_sha256;
     if (job.state == JobState::kDone && !job.result_sha256.empty()) {
@@ -259,6 +269,36 @@ AuditLog::AuditLog(Env& env, const Credentials& credentials, const ClusterView& 
       co_await env_.sleep(kFlushDelay);
     }
   });
+  tasks_.spawn([this]() -> Task<> {
+    while (true) {
+      co_await within(kRetryDelay, purge_awaited_.wait());
+      if (newest_purge()->epoch() > purged_ && !co_await attempt(purge()))
+        co_await env_.sleep(kRetryDelay);
+    }
+  });
+}
+
+std::shared_ptr<const AuditPurge> AuditLog::newest_purge() {
+  if (view_.layout().last_purge() > purge_->epoch())
+    purge_ = std::make_shared<AuditPurge>(view_.layout());
+  return purge_;
+}
+
+Task<> AuditLog::purge() {
+  const std::shared_ptr<const AuditPurge> newest = newest_purge();
+  co_await flush();
+  const Semaphore::Permit alone = co_await writing_.acquire();
+  remains_ = co_await env_.offload([files = files_, newest] { return files->purge(*newest); });
+  purged_ = newest->epoch();
+}
+
+bool AuditLog::awaits_purge(Epoch epoch) {
+  purge_awaited_.notify();
+  return purged_ < std::min(epoch, newest_purge()->epoch());
+}
+
+std::set<std::string> AuditLog::remains_of(const std::string& table) const {
+  return remains_.contains(table) ? remains_.at(table) : std::set<std::string>();
 }
 
 std::set<std::string> AuditLog::of_others(const std::string& user,
@@ -279,9 +319,14 @@ void AuditLog::add_job(JobSummary job, std::shared_ptr<const JobRequest> request
     tables.insert(table.name);
   }
   if (request->save_as) tables.insert(request->save_as->table);
-  queue(user,
-        [job = std::move(job), request = std::move(request), others = of_others(user, tables)](
-            Files& files) { files.append_job(job, *request, others); });
+  // A purge goes by when the job ran, which such a snapshot does not say.
+  const bool is_undated =
+      !job.snapshot || std::ranges::count(view_.layout().tags() | std::views::values, job.snapshot,
+                                          &SnapshotTag::snapshot) > 0;
+  queue(user, [job = std::move(job), request = std::move(request), others = of_others(user, tables),
+               epoch = is_undated ? view_.epoch() : Epoch()](Files& files) {
+    files.append_job(job, *request, others, epoch);
+  });
 }
 
 AuditLog::Request::Request(AuditLog& log)
@@ -375,7 +420,9 @@ Task<bool> AuditLog::write() {
   const size_t count = unwritten_.size();
   if (count == 0) co_return true;
   const size_t written =
-      co_await env_.offload([files = files_, lines = unwritten_] { return files->write(lines); });
+      co_await env_.offload([files = files_, lines = unwritten_, purge = newest_purge()] {
+        return files->write(lines, *purge);
+      });
   for (size_t i = 0; i < written; ++i) {
     unwritten_bytes_.add(unwritten_.front()->user, -unwritten_.front()->text.size());
     unwritten_.pop_front();

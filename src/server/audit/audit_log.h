@@ -9,6 +9,7 @@
 
 #include "io/real/real_env.h"
 #include "server/audit/audit_mender.h"
+#include "server/audit/audit_purge.h"
 #include "server/inquiry.h"
 #include "server/jobs/job_report.h"
 
@@ -40,6 +41,10 @@ class AuditLog {
   // Writes what is waiting.
   Task<> flush();
   bool has_handed_over() const { return mender_.has_handed_over(); }
+  // Whether its files may have what the purges through `epoch` take out.
+  bool awaits_purge(Epoch epoch);
+  // See AuditPurge::Remains.
+  std::set<std::string> remains_of(const std::string& table) const;
   // The newest events that match; or with `inquiry.source`, that source text.
   Task<std::vector<Finding>> search(Inquiry inquiry);
 
@@ -72,6 +77,8 @@ class AuditLog {
   void keep(Line line);
   // False if the disk failed.
   Task<bool> write();
+  std::shared_ptr<const AuditPurge> newest_purge();
+  Task<> purge();
 
   Env& env_;
   const ClusterView& view_;
@@ -83,12 +90,16 @@ class AuditLog {
   Lines unwritten_;
   Holdings unwritten_bytes_;
   Time progressed_at_;
+  std::shared_ptr<const AuditPurge> purge_ = std::make_shared<AuditPurge>();
+  Epoch purged_;  // Its files, since the node started.
+  AuditPurge::Remains remains_;
   Semaphore sharing_{1};
   Semaphore writing_{1};
   Semaphore searching_{1};
   Signal work_;
   Signal kept_;
   Signal written_;
+  Signal purge_awaited_;
   Service service_;
   TaskGroup tasks_;
 };

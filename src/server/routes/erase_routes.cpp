@@ -1,6 +1,8 @@
 // Erasing records: deleting them by a prefix of their keys, and purging the nodes' files.
+#include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 
+#include "base/protocol.h"
 #include "jobs/interval_delete.h"
 #include "server/api/json_records.h"
 #include "server/routes/routes.h"
@@ -44,14 +46,26 @@ Task<bool> has_record_in(ApiContext& context, ReadPoint point, Key prefix) {
   }
 }
 
-// The keys at which ranges begin, and that no record has. Those that it has not looked up are only
-// counted.
-Task<> name_bare_bounds(const ApiCall& call, const TableInfo& table, Json& remains) {
-  ApiContext& context = call.context;
-  std::vector<Key> bounds;
-  for (const Range* range : context.store.view().layout().ranges_in(table.id)) {
-    if (range->keys.begin != Key()) bounds.push_back(range->keys.begin);
+// Those that nodes have found in their files and those of given-up keys, and then the ranges'.
+std::vector<Key> list_bounds(const Layout& layout, TableId table, std::set<Key> former) {
+  for (const Emptying& emptying : layout.emptyings()) {
+    if (emptying.table != table) continue;
+    for (const KeyInterval& keys : emptying.keys.intervals()) {
+      former.insert({keys.begin, keys.end.value_or(Key())});
+    }
   }
+  std::vector<Key> bounds(former.begin(), former.end());
+  for (const Range* range : layout.ranges_in(table)) {
+    if (!former.contains(range->keys.begin)) bounds.push_back(range->keys.begin);
+  }
+  std::erase(bounds, Key());
+  return bounds;
+}
+
+// Those that no record has. Those that it has not looked up are only counted.
+Task<> name_bare_bounds(const ApiCall& call, const TableInfo& table, std::vector<Key> bounds,
+                        Json& remains) {
+  ApiContext& context = call.context;
   size_t unnamed = bounds.size();
   bounds.resize(std::min(unnamed, kMostLookups));
   Json& named = remains["bounds"] = Json::array();
@@ -98,14 +112,24 @@ Task<Json> name_rejects(const ApiCall& call, const TableInfo& table) {
 }
 
 // Where erased data may be left, of the places that the cluster knows and no purge reaches.
-Task<Json> describe_remains(const ApiCall& call) {
-  Json remains = {{"rejects", Json::array()}, {"bounds", Json::array()}, {"more_bounds", 0}};
-  const TableInfo* known = call.context.store.view().layout().table_named(call.subject);
+Task<Json> describe_remains(const ApiCall& call, const Layout& layout, std::vector<Finding> found) {
+  Json remains = {{"rejects", Json::array()},
+                  {"bounds", Json::array()},
+                  {"more_bounds", 0},
+                  {"audit", Json::array()}};
+  const TableInfo* known = layout.table_named(call.subject);
   if (known == nullptr) co_return remains;
   const TableInfo table = *known;
+  if (layout.protocol() < kProtocolOf07) remains["audit"] = {"sources", "parameters"};
+  std::set<Key> former;
+  for (const Finding& finding : found) {
+    const Json place = Json::parse(finding.json);
+    if (place.contains("audit")) remains["audit"].push_back(place["audit"]);
+    if (Key key; absl::Base64Unescape(place.value("bound", ""), &key.bytes)) former.insert(key);
+  }
   Json rejects = co_await name_rejects(call, table);
   remains["rejects"] = std::move(rejects);
-  co_await name_bare_bounds(call, table, remains);
+  co_await name_bare_bounds(call, table, list_bounds(layout, table.id, std::move(former)), remains);
   co_return remains;
 }
 
@@ -116,12 +140,7 @@ Task<Json> describe_purge(const ApiCall& call, std::string table, Purge purge) {
   const ClusterView& view = context.store.view();
   Json waiting = Json::array();
   Json away = Json::array();
-  for (int round = 0; round < 2 && waiting.empty() && purge.epoch; ++round) {
-    const Findings findings = co_await context.inquirer.ask_all(
-        {.topic = Topic::kPurge, .limit = kMostNodesNamed, .table = table, .epoch = purge.epoch});
-    for (const Finding& finding : findings.found) {
-      waiting.push_back(Json::parse(finding.json));
-    }
+  const auto note_silent = [&](const Findings& findings) {
     away.clear();
     for (const NodeId id : findings.silent) {
       const NodeInfo* node = view.layout().node(id);
@@ -132,9 +151,30 @@ Task<Json> describe_purge(const ApiCall& call, std::string table, Purge purge) {
         waiting.push_back(node->address + " does not answer");
       }
     }
+  };
+  for (int round = 0; round < 2 && waiting.empty() && purge.epoch; ++round) {
+    const Findings findings = co_await context.inquirer.ask_all(
+        {.topic = Topic::kPurge, .limit = kMostNodesNamed, .table = table, .epoch = purge.epoch});
+    for (const Finding& finding : findings.found) {
+      waiting.push_back(Json::parse(finding.json));
+    }
+    note_silent(findings);
   }
   Json remains;
-  if (waiting.empty() && purge.epoch) remains = co_await describe_remains(call);
+  if (waiting.empty() && purge.epoch) {
+    // A bound that goes from here on may be too late for the nodes to find.
+    const Layout layout = view.layout();
+    Findings left;
+    if (layout.protocol() >= kProtocolOf07) {
+      left = co_await context.inquirer.ask_all({.topic = Topic::kRemains,
+                                                .limit = kMostLookups,
+                                                .table = table,
+                                                .round = layout.version().value,
+                                                .epoch = purge.epoch});
+      note_silent(left);
+    }
+    if (waiting.empty()) remains = co_await describe_remains(call, layout, std::move(left.found));
+  }
   co_return Json{{"snapshot", purge.snapshot.value},
                  {"epoch", purge.epoch.value},
                  {"done", waiting.empty()},
