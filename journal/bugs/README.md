@@ -731,6 +731,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1183: A client stopped at a node of another cluster](hang-1183-a-node-of-another-cluster.md)
 - [promise-2100: a forgotten node never joined again once its seeds had left](promise-2100-a-forgotten-node-asked-only-its-seeds.md)
 - [promise-2240: after one `trust-disks`, an old disk without seeds was never stopped](promise-2240-trust-that-never-ended.md)
+- [hang-2103: a pair does not take a new machine in place of a dead seed](hang-2103-replacing-a-seed-of-a-pair.md)
 
 ## Another Python or library behaved otherwise
 

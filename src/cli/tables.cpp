@@ -219,10 +219,16 @@ void print_remains(const Json& remains) {
                table.is_null() ? "a table that you may not read" : text_of(table));
   }
   for (const Json& key : remains.at("bounds")) {
-    fmt::print(stderr, "note: a range begins at {}, which may be an erased key\n", text_of(key));
+    fmt::print(stderr, "note: a range begins or began at {}, which may be an erased key\n",
+               text_of(key));
   }
   if (const Json& more = remains.at("more_bounds"); more != 0)
     fmt::print(stderr, "note: {} more ranges may begin at an erased key\n", text_of(more));
+  for (const Json& part : remains.value("audit", Json::array())) {
+    fmt::print(stderr,
+               "note: the audit record has {} of earlier jobs, which may name erased keys\n",
+               text_of(part));
+  }
 }
 
 }  // namespace
