@@ -28,4 +28,7 @@ So a value of over 1,000 parts is described once for a plan, and later inference
 Planning changes nothing outside itself. So a failed `CW_CHECK` throws there, and that or any other exception makes the loop sequential, with the reason on the receipt. The lowering touches live objects, so its checks still end the driver.
 A slip that costs only time would go unseen in tests that compare answers. So it hits a probe, and the differential harness fails at any probe named `slip.`.
 
-Those tests also verify the program before each inference, which follows each rewrite. That found no invalid program in 5,795 tests, once it allowed the emits without a sink by which some rewrites mark what to keep.
+The standard library's assertions are on under the sanitizers. In a whole release build they made no difference that four runs each could show: the fixed mix, on 16 cores with 20 million records and writes, ran at 107.1 jobs a second (102.4 to 108.9) with them, and 107.9 (103.2 to 113.3) without.
+They are not in the release yet, as a failed one ends a node, and the cluster's tests have not run with them.
+
+The differential tests also verify the program before each inference, which follows each rewrite. That found no invalid program in 5,795 tests, once it allowed the emits without a sink by which some rewrites mark what to keep.

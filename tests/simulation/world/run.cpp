@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/protocol.h"
 #include "cluster/pools.h"
 #include "simulation/world/clients.h"
 #include "simulation/world/curators.h"
@@ -194,6 +195,8 @@ void run(World& world) {
 }  // namespace
 
 RunResult run_seed(uint64_t seed) {
+  // The nodes share it with all earlier runs of this process, so each must begin where those ended.
+  note_protocol_in_force(kProtocol);
   World world(seed);
   RunResult result;
   try {
