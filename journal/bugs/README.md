@@ -690,6 +690,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-475: A restart in a shuffle ended a job with "two rows have the same key"](hang-475-rows-that-were-forwarded-twice.md)
 - [loss-1928: The advised retry of a load took what was left of its source](loss-1928-a-retry-loaded-what-was-left.md)
 - loss-2133: [A late copy of a first load was applied again](loss-2133-a-late-copy-of-a-first-load-was-applied.md)
+- promise-2131: [A caller's own timeout was swallowed](promise-2131-a-callers-timeout-was-swallowed.md)
 
 ## A copy was counted that was not there
 

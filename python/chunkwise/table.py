@@ -64,10 +64,7 @@ class Table(Readable):
 
     def _update(self, rows: Any, timeout: float, reading: dict[str, Any]) -> Ack:
         if isinstance(rows, TextFiles):
-            self._current_id(timeout)
-            return loading.load_text_files(
-                self._transport, self.name, rows.paths, reading, "update"
-            )
+            return self._send_text_files("update", rows, timeout, reading)
         loading.refuse_text_options(reading)
         if isinstance(rows, ParquetFiles):
             table_id = self._current_id(timeout)
@@ -141,8 +138,7 @@ class Table(Readable):
 
     def _load(self, source: Any, timeout: float, reading: dict[str, Any]) -> Ack:
         if isinstance(source, TextFiles):
-            self._current_id(timeout)  # The program would take any table of this name.
-            return loading.load_text_files(self._transport, self.name, source.paths, reading)
+            return self._send_text_files("load", source, timeout, reading)
         keys = RepeatCheck(self.key, reading.pop("repeats", None))
         loading.refuse_text_options(reading)
         table_id = self._current_id(timeout)
@@ -155,6 +151,12 @@ class Table(Readable):
             return loading.load_pages(
                 self._transport, self._path, table_id, pages, timeout, total, keys.add, check
             )
+
+    def _send_text_files(
+        self, command: str, files: TextFiles, timeout: float, reading: dict[str, Any]
+    ) -> Ack:
+        options = reading | {"table_id": self._current_id(timeout)}
+        return loading.load_text_files(self._transport, self.name, files.paths, options, command)
 
     def load_share(
         self,

@@ -30,6 +30,7 @@ from typing import Any, TypeVar
 from . import cluster_name
 from .errors import Denied, Error, Internal, InvalidInput, OutcomeUnknown, Unavailable, error_from
 from .forks import renew_in_children
+from .interruptions import pass_on_if_callers
 
 T = TypeVar("T")
 
@@ -447,6 +448,7 @@ class Transport:
             yield Exchange(response, connection)
         except (OSError, http.client.HTTPException) as error:
             response = None
+            pass_on_if_callers(error)
             raise NodeFailure(attempt.address, error, sent=True) from error
         finally:
             self._release(attempt.address, connection, response is not None and response.isclosed())
@@ -460,6 +462,7 @@ class Transport:
             self._recognise(address, "/health", response)
             self._own.add(connection)
         except (OSError, http.client.HTTPException) as error:
+            pass_on_if_callers(error)
             raise NodeFailure(address, error, sent=False) from error
         finally:
             if connection not in self._own:
@@ -549,6 +552,7 @@ class Transport:
                 raise NodeFailure(address, error, sent=False) from error
             raise Denied(f"{address} has no certificate of this cluster: {error}") from error
         except OSError as error:
+            pass_on_if_callers(error)
             raise NodeFailure(address, error, sent=False) from error
         if not self._tls and not _is_loopback(peer):
             connection.close()

@@ -140,11 +140,13 @@ class CommandLine {
 
   void add_reading_options(CLI::App& load) {
     load.add_flag("--listed", load_.is_listed, "The file has the paths")->group("");
+    load.add_option("--table-id", load_.table_id, "Refuse any other table")->group("");
     add_list(load, "--type", load_.types, "COLUMN=TYPE, for a new table, or to confirm a column's")
         ->delimiter(',');
     add_list(load, "--ignore", load_.ignored, "Columns to leave out")->delimiter(',');
-    load.add_option("--repeats", load_.repeats,
-                    "Of records with one key keep the last, or refuse them as a new table does")
+    load.add_option(
+            "--repeats", load_.repeats,
+            "Of records with one key keep the last, or refuse them as a load does unless told")
         ->check(CLI::IsMember({"last", "refuse"}));
     const auto take_names = [this](const std::vector<std::string>& words) {
       for (const std::string& word : words) {

@@ -3,6 +3,7 @@
 import http.server
 import json
 import pickle
+import signal
 import threading
 import time
 import urllib.parse
@@ -95,6 +96,28 @@ def test_after_silence_a_write_is_never_called_refused(scripted, later):
     scripted(ack(1))
     table.write({"id": 1})
     assert requests[-1]["writer"] != requests[0]["writer"]
+
+
+def test_the_callers_own_timeout_is_not_a_nodes(scripted):
+    def give_up(*_):
+        raise TimeoutError("timed out")
+
+    def interrupt_the_wait():
+        while not requests:
+            time.sleep(0.01)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+    table, requests = scripted((200, {}, 1.0), ack(1))
+    before = signal.signal(signal.SIGUSR1, give_up)
+    interrupter = threading.Thread(target=interrupt_the_wait)
+    try:
+        with pytest.raises(TimeoutError):
+            interrupter.start()
+            table.write({"id": 1})
+    finally:
+        interrupter.join()
+        signal.signal(signal.SIGUSR1, before)
+    assert len(requests) == 1
 
 
 def test_the_newest_epoch_seen_goes_with_every_request(scripted):

@@ -458,3 +458,19 @@ def test_an_old_table_takes_no_file_under_another_key(db, table, tmp_path):
     for send in old.load, old.update:
         with pytest.raises(chunkwise.InvalidInput):
             send(file)
+
+
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_a_table_that_goes_as_its_load_begins(db, table, tmp_path, monkeypatch, is_made_anew):
+    old, run_program = table({"id": "int", "account": "int"}, "id"), chunkwise.loading.run_program
+
+    def replace_and_run(*arguments, **options):
+        db.drop_table(old.name)
+        if is_made_anew:
+            db.create_table(old.name, old.columns, "account")
+        return run_program(*arguments, **options)
+
+    monkeypatch.setattr(chunkwise.loading, "run_program", replace_and_run)
+    (file := tmp_path / "a.csv").write_text("id,account\n1,7\n")
+    with pytest.raises(chunkwise.InvalidInput, match="dropped or made anew"):
+        old.load(file, **({} if is_made_anew else {"key": "id"}))

@@ -129,6 +129,10 @@ class Loader {
         names_.add_known(column.name);
       }
     }
+    if (!options_.table_id.empty() && (!exists_ || table_["id"] != options_.table_id)) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the table '{}' has been dropped or made anew; open it again", options_.table);
+    }
     std::vector<std::string> key;
     for (const std::string& name : options_.key) {
       names_.add_known(key.emplace_back(names_.resolve(name, true)));

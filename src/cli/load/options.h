@@ -12,6 +12,7 @@ namespace chunkwise {
 
 struct LoadOptions {
   std::string table;
+  std::string table_id;  // If it is given, no other table of that name will do, and none is made.
   std::vector<std::filesystem::path> files;
   std::vector<std::string> key;
   std::vector<std::string> types;  // COLUMN=TYPE.
