@@ -120,6 +120,46 @@ def test_a_daily_list_that_starts_empty(db, numbers):
         numbers.save(returned, {"value": [1]}, to="never", mode="append")
 
 
+def test_fields_go_by_their_names(db, numbers):
+    name, save = saver(db, numbers)
+    value = {1: {"web": 1, "pos": 2}, 2: {"pos": 3, "web": 4}}
+    assert save(value, columns=["id", "pos", "web"]) == [(1, 2, 1), (2, 3, 4)]
+    assert list(db.table(name).columns) == ["id", "pos", "web"]
+    for mode in "append", "update", "replace":
+        value = {1: {"web": len(mode), "pos": 0}, 2: {"pos": 5, "web": 6}}
+        saved = save(value, mode=mode, columns=["id", "pos", "web"])
+        assert saved == [(1, 0, len(mode)), (2, 5, 6)]
+    for value in {1: {"web": 1, "atm": 2}}, {1: {"id": 1, "web": 2}}:
+        with pytest.raises(chunkwise.InvalidInput, match="would give the name .* list the names"):
+            save(value, mode="append", columns=["id", "pos", "web"])
+    with pytest.raises(chunkwise.InvalidInput, match=r"one has \['web'\], and another \['pos'\]"):
+        save({1: {"web": 1}, 2: {"pos": 2}}, mode="append")
+    assert save({1: {"a": 7, "b": 8}}, mode="replace", columns=["id", "pos", "web"]) == [(1, 7, 8)]
+
+
+def test_a_new_table_takes_none_later(db, numbers):
+    name, save = saver(db, numbers)
+    save({1: 2})
+    assert dict(db.table(name).columns) == {"key": "int", "value": "int?"}
+    assert save({1: None}, mode="replace") == [(1, None)]
+
+
+def test_a_decimal_column_takes_text_as_in_a_write(db, numbers):
+    name, save = saver(db, numbers)
+    with pytest.raises(chunkwise.InvalidInput, match="would hold both"):
+        save({1: "1.50", 2: Decimal(2)})
+    db.create_table(name, {"key": "decimal", "value": "decimal"}, "key")
+    saved = save({"1": "1.50", 2: Decimal(2), 3: 4}, mode="replace")
+    assert [(str(key), str(value)) for key, value in saved] == [
+        ("1", "1.50"),
+        ("2", "2"),
+        ("3", "4"),
+    ]
+    for value, why in [({1: "much"}, "'much' is not a decimal"), ({"1": 1, "1.0": 2}, "have the")]:
+        with pytest.raises(chunkwise.InvalidInput, match=why):
+            save(value, mode="replace")
+
+
 def test_a_date_is_midnight_among_times_and_in_a_column_of_them(db, numbers):
     _, save = saver(db, numbers)
     day, midnight = date(1969, 1, 2), datetime(1969, 1, 2, tzinfo=UTC)

@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 
 #include "base/key_hashes.h"
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
 #include "driver/result/flat_result.h"
@@ -61,6 +63,28 @@ Fields fields_of(py::handle object) {
   return fields_of(fields_of_dataclass(object));
 }
 
+// False unless they are as many as `first` has, and have the same names or none.
+bool put_in_order_of(const Fields& first, Fields& fields) {
+  if (fields.values.size() != first.values.size() || !fields.names != !first.names) return false;
+  if (!fields.names || fields.names.equal(first.names)) return true;
+  py::dict by_name;
+  for (size_t i = 0; i < fields.values.size(); ++i) {
+    by_name[fields.names[py::int_(i)]] = fields.values[i];
+  }
+  std::vector<py::object> values;
+  for (const py::handle name : first.names) {
+    if (!by_name.contains(name)) return false;
+    values.push_back(by_name[name]);
+  }
+  fields.values = std::move(values);
+  return true;
+}
+
+std::string describe(const Fields& fields) {
+  if (fields.names) return fmt::format("{:.200}", text_of(py::repr(py::list(fields.names))));
+  return fmt::format("{} without a name", fields.values.size());
+}
+
 std::optional<ColumnType> column_type_of(Kind kind) {
   for (const auto& [known, type] : {std::pair(Kind::kInt, ColumnType::kInt),
                                     {Kind::kFloat, ColumnType::kFloat},
@@ -103,6 +127,7 @@ bool is_plain_key(py::handle key) {
 // A sum that starts from 0 may never have met a float or a Decimal. A date is text, as from any
 // source of a load, unless it is among times.
 bool fits(ColumnType value, ColumnType column) {
+  if (value == ColumnType::kStr && column == ColumnType::kDecimal) return true;
   if (value == ColumnType::kDate &&
       (column == ColumnType::kStr || column == ColumnType::kTimestamp))
     return true;
@@ -138,7 +163,7 @@ class Saver {
       for_each_record(entries_.read, [&](auto fields) { learn_types(fields); });
     }
     const Schema own = make_schema();
-    const Schema& schema = save_as_.existing ? *save_as_.existing : own;
+    const Schema schema = save_as_.existing ? *save_as_.existing : in_named_order(own);
     const std::vector<ColumnIndex> places = places_in(schema, own);
     if (save_as_.mode == SaveMode::kUpdate && places.size() == schema.key.size()) {
       refuse("an update needs a column to set, besides those of the key");
@@ -146,7 +171,7 @@ class Saver {
     ResultPart part{.first = true, .total_entries = entries_.size, .schema = schema};
     if (flat && send_as_rows(*flat, own, places, part, send)) return;
     part.records = RecordBatch::with_columns(schema, places);
-    const bool checks_keys = keys_may_repeat(own);
+    const bool checks_keys = flat || keys_may_repeat(own);
     const auto count_added = [&](size_t rows) {
       part.records.size += rows;
       part.entries += rows;
@@ -161,7 +186,7 @@ class Saver {
     if (has_types_of_records(part.records)) return copy_records(part, count_added);
     for_each_record(entries_.read, [&](std::span<const py::object> fields) {
       for (size_t i = 0; i < places.size(); ++i) {
-        append(part.records.columns[i], storable(fields[i]));
+        append(part.records.columns[i], own.columns[i].name, storable(fields[i]));
       }
       count_added(1);
     });
@@ -170,7 +195,8 @@ class Saver {
  private:
   struct Seen {
     std::string name;
-    std::optional<ColumnType> type;
+    bool has_own_name = false;
+    std::set<ColumnType> types;
     bool nullable = false;
   };
 
@@ -207,27 +233,44 @@ class Saver {
       for (size_t i = 0; i < fields.values.size(); ++i) {
         columns_.push_back({fields.names                ? text_of(fields.names[py::int_(i)])
                             : fields.values.size() == 1 ? std::string(stem)
-                                                        : fmt::format("{}{}", stem, i + 1)});
+                                                        : fmt::format("{}{}", stem, i + 1),
+                            static_cast<bool>(fields.names)});
       }
     }
-    const bool same_names = fields.names && first->names ? fields.names.equal(first->names)
-                                                         : fields.names.is(first->names);
-    if (fields.values.size() != first->values.size() || !same_names) {
-      refuse(fmt::format("its {}s do not all have the same fields", stem));
+    if (!put_in_order_of(*first, fields)) {
+      refuse(fmt::format("its {}s do not all have the same fields: one has {}, and another {}",
+                         stem, describe(*first), describe(fields)));
     }
     std::ranges::move(fields.values, std::back_inserter(record));
   }
 
-  void learn_kind(Seen& column, Kind kind) {
+  static void learn_kind(Seen& column, Kind kind) {
     column.nullable = column.nullable || kind == Kind::kNone;
-    if (kind == Kind::kNone) return;
-    const ColumnType type = kind == Kind::kDate ? ColumnType::kDate : *column_type_of(kind);
-    const ColumnType known = column.type.value_or(type);
-    if (!fits(known, type) && !fits(type, known)) {
-      refuse(fmt::format("column '{}' would hold both {} and {}", column.name, name_of(known),
-                         name_of(type)));
+    if (kind != Kind::kNone)
+      column.types.insert(kind == Kind::kDate ? ColumnType::kDate : *column_type_of(kind));
+  }
+
+  // That of the table's column of this name, if all the values fit it, or else the one that they
+  // have in common.
+  ColumnType type_for(const Seen& seen, const std::string& name) const {
+    const auto takes_all = [&](ColumnType column) {
+      return std::ranges::all_of(seen.types, [&](ColumnType each) { return fits(each, column); });
+    };
+    const auto place = save_as_.existing ? save_as_.existing->find(name) : std::nullopt;
+    if (place && takes_all(save_as_.existing->columns[*place].type))
+      return save_as_.existing->columns[*place].type;
+    if (seen.types.empty()) return ColumnType::kInt;
+    const auto common = std::ranges::find_if(seen.types, takes_all);
+    // Only the table can say that text is meant for a decimal.
+    if (common == seen.types.end() ||
+        (*common == ColumnType::kDecimal && seen.types.contains(ColumnType::kStr))) {
+      std::vector<std::string_view> names;
+      std::ranges::transform(seen.types, std::back_inserter(names),
+                             [](auto each) { return name_of(each); });
+      refuse(fmt::format("column '{}' would hold {}{}", name, names.size() == 2 ? "both " : "",
+                         fmt::join(names, " and ")));
     }
-    column.type = fits(known, type) ? type : known;
+    return *common == ColumnType::kDate ? ColumnType::kStr : *common;
   }
 
   void learn_types(std::span<const py::object> fields) {
@@ -273,10 +316,10 @@ class Saver {
       for (size_t i = 0; i < unsure.size(); ++i) {
         const size_t values = std::ranges::count(records.columns[i].nulls, '\0');
         seen[unsure[i]].nullable |= values < records.size;
-        if (values > 0) seen[unsure[i]].type = source.columns[unsure[i]].type;
+        if (values > 0) seen[unsure[i]].types = {source.columns[unsure[i]].type};
       }
-      return std::ranges::any_of(unsure,
-                                 [&](size_t i) { return !seen[i].nullable || !seen[i].type; });
+      return std::ranges::any_of(
+          unsure, [&](size_t i) { return !seen[i].nullable || seen[i].types.empty(); });
     });
   }
 
@@ -332,11 +375,45 @@ class Saver {
     });
   }
 
+  // `columns` goes by position, unless it has the fields' own names in another order.
+  ColumnNames names_given() const {
+    ColumnNames names = save_as_.columns;
+    if (names.empty()) return names;
+    ColumnNames own(columns_.size());
+    std::ranges::transform(columns_, own.begin(),
+                           [](const Seen& seen) { return seen.has_own_name ? seen.name : ""; });
+    for (const auto& [begin, end] :
+         {std::pair(size_t{0}, key_columns_), {key_columns_, own.size()}}) {
+      if (std::is_permutation(own.begin() + begin, own.begin() + end, names.begin() + begin))
+        std::copy(own.begin() + begin, own.begin() + end, names.begin() + begin);
+    }
+    for (size_t i = 0; i < names.size(); ++i) {
+      const auto field = std::ranges::find(own, names[i]);
+      if (own[i] == names[i] || field == own.end()) continue;
+      std::ranges::transform(columns_, own.begin(), &Seen::name);
+      refuse(fmt::format(
+          "`columns` would give the name '{}' to its column '{}', and another to its field '{}'; "
+          "list the names in the order of ({}), or rename the fields in the job",
+          names[i], columns_[i].name, names[i], fmt::join(own, ", ")));
+    }
+    return names;
+  }
+
+  Schema in_named_order(const Schema& own) const {
+    if (save_as_.columns.empty()) return own;
+    std::vector<Column> columns;
+    for (const std::string& name : save_as_.columns) {
+      columns.push_back(own.columns[own.index_of(name)]);
+    }
+    return Schema::make(std::move(columns), key_names(own));
+  }
+
   Schema make_schema() const {
     if (!save_as_.columns.empty() && save_as_.columns.size() != columns_.size()) {
       refuse(fmt::format("it has {} columns, and {} are named", columns_.size(),
                          save_as_.columns.size()));
     }
+    const ColumnNames given = names_given();
     std::vector<Column> columns;
     ColumnNames key = save_as_.key;
     for (const Seen& seen : columns_) {
@@ -344,16 +421,13 @@ class Saver {
       // An update's plain keys can only be the table's.
       const bool is_tables_key = save_as_.mode == SaveMode::kUpdate && i < key_columns_ &&
                                  !first_[0]->names && key_columns_ == save_as_.key.size();
-      const std::string& name = !save_as_.columns.empty() ? save_as_.columns[i]
-                                : is_tables_key           ? save_as_.key[i]
-                                                          : seen.name;
+      const std::string& name = !given.empty()  ? given[i]
+                                : is_tables_key ? save_as_.key[i]
+                                                : seen.name;
       if (save_as_.key.empty() && i < key_columns_) key.push_back(name);
       // A later result may have a None where this one has none.
-      const bool stays_open =
-          save_as_.mode != SaveMode::kRefuse && std::ranges::count(key, name) == 0;
-      const ColumnType type =
-          seen.type == ColumnType::kDate ? ColumnType::kStr : seen.type.value_or(ColumnType::kInt);
-      columns.push_back({name, type, seen.nullable || stays_open});
+      const bool stays_open = std::ranges::count(key, name) == 0;
+      columns.push_back({name, type_for(seen, name), seen.nullable || stays_open});
     }
     if (save_as_.existing) check_names(columns);
     return Schema::make(std::move(columns), key);
@@ -390,10 +464,11 @@ class Saver {
       places.push_back(schema.index_of(own.columns[places.size()].name));
       const Column& column = schema.columns[places.back()];
       if ((seen.nullable && !column.nullable) ||
-          !fits(seen.type.value_or(column.type), column.type)) {
+          own.columns[places.size() - 1].type != column.type) {
         refuse(fmt::format(
             "its column '{}' is {}, and the table's is {}; convert it, or drop the table",
-            column.name, own.columns[places.size() - 1].type_name(), column.type_name()));
+            column.name, Column{"", own.columns[places.size() - 1].type, seen.nullable}.type_name(),
+            column.type_name()));
       }
     }
     return places;
@@ -401,7 +476,11 @@ class Saver {
 
   // A dict's plain keys, a set's plain items and a list's positions are distinct already.
   bool keys_may_repeat(const Schema& schema) const {
-    const auto is_own_key = [&](ColumnIndex column) { return column < key_columns_; };
+    // Two texts may be one decimal.
+    const auto is_own_key = [&](ColumnIndex column) {
+      return column < key_columns_ && !(schema.columns[column].type == ColumnType::kDecimal &&
+                                        columns_[column].types.contains(ColumnType::kStr));
+    };
     return key_columns_ == 0 || !has_plain_keys_ ||
            std::cmp_less(std::ranges::count_if(schema.key, is_own_key), key_columns_);
   }
@@ -429,7 +508,12 @@ class Saver {
         std::string_view(fmt::format("{:04}-{:02}-{:02}", day.year(), day.month(), day.day())));
   }
 
-  void append(ColumnData& column, const Value& value) const {
+  void append(ColumnData& column, std::string_view name, const Value& value) const {
+    if (value.kind() == Kind::kStr && column.type == ColumnType::kDecimal &&
+        !parse_decimal(value.text())) {
+      refuse(fmt::format("the table's column '{}' is decimal, and '{:.60}' is not a decimal number",
+                         name, value.text()));
+    }
     if (value.kind() == Kind::kDate) return append_date(column, value.number());
     if (column.type == ColumnType::kInt || value.kind() != Kind::kInt) {
       return column.append(value.as_field());
