@@ -263,26 +263,18 @@ bool JobWorld::is_running() {
 }
 
 PrintedLines JobWorld::take_new_lines() {
-  if (running_world == nullptr || running() == nullptr || !current_run().assumptions.empty() ||
-      job_interrupted()) {
-    return {};
-  }
+  if (running_world == nullptr || running() == nullptr || job_interrupted()) return {};
   JobWorld& world = *running_world;
   const py::error_scope pending;
-  // The job may have closed it, or given it methods of its own.
-  const auto call = [&](const char* method) {
-    auto result = py::reinterpret_steal<py::object>(
-        PyObject_CallMethod(reinterpret_cast<PyObject*>(Py_TYPE(world.output_.ptr())), method, "O",
-                            world.output_.ptr()));
-    PyErr_Clear();
-    return result;
-  };
-  const py::object position = call("tell");
-  const Py_ssize_t end =
-      position ? std::min(position.cast<Py_ssize_t>(), kMaxPrintedCharacters) : 0;
+  const Py_ssize_t end = std::min(
+      static_cast<Py_ssize_t>(current_run().assumptions.sure_characters()), kMaxPrintedCharacters);
   if (end <= world.looked_at_) return {};
   world.looked_at_ = end;
-  const py::object text = call("getvalue");
+  // The job may have closed it, or given it methods of its own.
+  const auto text = py::reinterpret_steal<py::object>(
+      PyObject_CallMethod(reinterpret_cast<PyObject*>(Py_TYPE(world.output_.ptr())), "getvalue",
+                          "O", world.output_.ptr()));
+  PyErr_Clear();
   const Py_ssize_t last = text ? PyUnicode_FindChar(text.ptr(), '\n', world.taken_, end, -1) : -1;
   if (last < 0) return {};
   PrintedLines lines{world.lines_taken_,

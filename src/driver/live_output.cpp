@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "driver/job_world.h"
+#include "frontend/hooks/table_object.h"
 
 namespace chunkwise {
 namespace {
@@ -24,6 +25,12 @@ std::function<void(PrintedLines)>& sender() {
 
 int send_between_instructions(void* /*unused*/) {
   call = Call::kJustMade;
+  const auto checked_so_far = py::reinterpret_steal<py::object>(for_python([]() -> py::object {
+    if (running() != nullptr && !job_interrupted())
+      current_run().assumptions.check_for_waiting_lines();
+    return py::none();
+  }));
+  if (!checked_so_far) return -1;
   try {
     send_printed_lines();
   } catch (const std::exception&) {

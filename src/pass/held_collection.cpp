@@ -63,7 +63,7 @@ void add_entry(PyObject* container, const py::object& key, const py::object& val
                    : PyObject_SetItem(container, key.ptr(), value.ptr()));
 }
 
-// <is> notices them. The bytes of a pickle would show them too.
+// <is> notices them, and so does a wire on pickling, which would start the job again.
 bool may_share_texts() {
   TableRun* const run = running();
   return run != nullptr && (run->has_shared_texts |=

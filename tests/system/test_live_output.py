@@ -1,5 +1,6 @@
 """What a job prints and logs arrives while it runs, and after its timeout."""
 
+import collections
 import contextlib
 import inspect
 import io
@@ -63,6 +64,53 @@ def test_lines_arrive_after_a_timeout(numbers, capsys):
     with pytest.raises(chunkwise.LimitExceeded, match="timeout"):
         job.result()
     assert capsys.readouterr().out.startswith("before the table\n")
+
+
+def beside_a_lazy_dict(rows, fails_at, then):
+    print("started")
+    sum(range(30_000_000))  # If the job starts again, its node has time to pass its lines on.
+    shares = collections.defaultdict(float)
+    for row in rows:
+        shares[row.id] += row.amount / (row.id - fails_at)
+    logging.getLogger("live").warning("every record is valid")
+    print("searching")
+    while then == "spin":
+        pass
+    while then == "scan":
+        sum(1 for row in rows if row.id % 7)
+    return "done"
+
+
+@pytest.fixture
+def many(start_cluster):
+    table = (
+        start_cluster(1, hold_above=10)
+        .connect()
+        .create_table("t", {"id": "int", "amount": "float"}, "id")
+    )
+    table.load({"id": n, "amount": n / 8} for n in range(300_000))
+    return table
+
+
+def test_lines_arrive_while_a_loop_is_put_off(many):
+    class Screen(io.StringIO):
+        def write(self, text):
+            if "searching" in text:
+                threading.Thread(target=job.cancel).start()
+            return super().write(text)
+
+    for then in "spin", "scan":
+        job = many.submit(beside_a_lazy_dict, {"fails_at": -1, "then": then}, timeout=60)
+        with contextlib.redirect_stdout(Screen()) as screen, pytest.raises(chunkwise.Cancelled):
+            job.result()
+        assert screen.getvalue() == "started\nsearching\n"
+
+
+def test_lines_after_a_loop_that_fails_never_arrive(many, caplog, capsys):
+    for _ in range(2):
+        with pytest.raises(ZeroDivisionError):
+            many.run(beside_a_lazy_dict, fails_at=290_000, then="end")
+        assert capsys.readouterr().out == "started\n" and not caplog.messages
 
 
 def test_each_line_is_shown_once_across_attempts(capsys):

@@ -41,3 +41,20 @@ def test_a_change_to_the_library_is_made_once(table, before, after):
     numbers = table({"account": "int", "n": "int"}, ("account", "n"), ROWS)
     answer = numbers.run(chunkwise.Source(text, "job"))
     assert repr(answer) == in_a_new_python(text)
+
+
+def test_a_counter_that_is_patched_for_a_moment_has_all_its_entries(db, table):
+    source = """
+from collections import Counter
+def f(rows):
+    put, real, counts = setattr, Counter.most_common, Counter()
+    for row in rows:
+        counts[row.id % 500 % (row.id % 97 + 1)] += 1
+    put(Counter, "most_common", lambda counts, n: len(counts))
+    answer = counts.most_common(3)
+    put(Counter, "most_common", real)
+    return answer
+"""
+    rows = table({"id": "int"}, "id", [{"id": n} for n in range(5000)])
+    entries = {n % 500 % (n % 97 + 1) for n in range(5000)}
+    assert rows.run(chunkwise.Source(source, "f")) == len(entries)

@@ -85,6 +85,11 @@ bool succeeds(Body body) {
   })));
 }
 
+// The bytes of a pickle show which equal texts are one object.
+bool has_shared_texts() {
+  return running() != nullptr && running()->has_shared_texts;
+}
+
 int audit(const char* event, PyObject* /*arguments*/, void* /*state*/) {
   constexpr std::array<std::pair<std::string_view, const char*>, 6> kEvents = {{
       {"builtins.id", "id"},
@@ -97,6 +102,8 @@ int audit(const char* event, PyObject* /*arguments*/, void* /*state*/) {
   if (std::string_view(event) == kSeesVariablesEvent) {
     return succeeds([] { trip("a variable's name in a text", Sees::kIdentity, false); }) ? 0 : -1;
   }
+  if (std::string_view(event) == "marshal.dumps" && has_shared_texts())
+    return succeeds([] { trip("marshal", Sees::kIdentity); }) ? 0 : -1;
   for (const auto& [start, name] : kEvents) {
     if (!std::string_view(event).starts_with(start)) continue;
     return succeeds([&] { trip(name, Sees::kIdentity); }) ? 0 : -1;
@@ -320,6 +327,12 @@ void install_tripwires() {
   wire_attributes("types.TracebackType", {"tb_frame"}, Sees::kIdentity);
   wire_attributes("types.CodeType", {"co_code", "co_consts", "co_names", "co_firstlineno"},
                   Sees::kIdentity);
+  for (const char* module : {"pickle", "_pickle"}) {
+    wire_functions(module, {"dump", "dumps"}, Sees::kIdentity,
+                   [](const py::args&) { return has_shared_texts(); });
+  }
+  wire_attributes("_pickle.Pickler", {"dump"}, Sees::kIdentity,
+                  [](PyObject*) { return has_shared_texts(); });
   wire_decimal_flags();
   wire_module_assignment();
   wire_nan_arguments<kCopySign>();

@@ -4,6 +4,7 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "cpython/decimal_context.h"
 #include "frontend/demands/by_position.h"
 #include "frontend/demands/ranks.h"
 #include "frontend/hooks/models.h"
@@ -41,6 +42,7 @@ struct Unsorted {
   bool are_numbers = false;  // Or times, and they are their own keys.
   bool has_floats = false;
   std::shared_ptr<Inputs> inputs;  // Of the key function.
+  Value decimal_context;           // If its keys may be Decimals.
 };
 
 class LazySort final : public Remote, public std::enable_shared_from_this<LazySort> {
@@ -219,6 +221,9 @@ class LazySort final : public Remote, public std::enable_shared_from_this<LazySo
   py::object as_in_its_turn(const std::function<py::object()>& work) const {
     if (const UnguardedReads own; unsorted_.inputs && !unsorted_.inputs->unchanged())
       give_up_model(kLazySorts);
+    if (unsorted_.decimal_context.bound() && unsorted_.decimal_context != current_decimal_context())
+      give_up_model(kLazySorts);
+    const Scoped busy(current_run().assumptions.is_busy, true);
     try {
       return work();
     } catch (const py::error_already_set& error) {
@@ -375,9 +380,9 @@ py::object sort_lazily(py::handle items, bool paired, bool reverse, const std::s
   unsorted.has_mutables = type->may_change;
   unsorted.are_numbers = !paired && std::ranges::all_of(keys.shapes, is_number_or_time);
   unsorted.has_floats = std::ranges::count(keys.shapes, Kind::kFloat, &Shape::kind) > 0;
-  const bool may_raise = !is_totally_ordered(keys) || has_shape(keys, [](const Shape& shape) {
-    return shape.kind == Kind::kDecimal;
-  });
+  if (has_shape(keys, [](const Shape& shape) { return shape.kind == Kind::kDecimal; }))
+    unsorted.decimal_context = current_decimal_context();
+  const bool may_raise = !is_totally_ordered(keys) || unsorted.decimal_context.bound();
   return LazySort::make(std::move(unsorted), may_raise, name);
 }
 

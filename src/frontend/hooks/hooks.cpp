@@ -45,6 +45,8 @@ PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
     const py::object given = opened_if_own(arguments[1]);
     auto iterable = py::reinterpret_borrow<py::object>(without_shell(given.ptr()));
     if (given.ptr() == arguments[1] && !draws_on_table(iterable)) return iterable;
+    // The pass that comes next may last until the job's timeout.
+    if (running() != nullptr) current_run().assumptions.check_for_waiting_lines();
     return NativeType<LoopLink>::make(
         {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial, review_of_items()});
   });
@@ -418,6 +420,7 @@ PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count,
       }
       return call_as_it_stands(all[1], arguments, names);
     }
+    current_run().assumptions.check_for_waiting_lines();
     if (all[1] == reinterpret_cast<PyObject*>(&PyTuple_Type) && count == 3 && names == nullptr) {
       if (NativeType<StandInView>::is(all[2]) && NativeType<StandInView>::of(all[2]).is_tuple)
         return py::reinterpret_borrow<py::object>(all[2]);

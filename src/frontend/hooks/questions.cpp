@@ -6,6 +6,7 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/endings.h"
 #include "frontend/hooks/models.h"
+#include "frontend/uses/premises.h"
 #include "plan/lazy/results.h"
 #include "transform/survey.h"
 
@@ -89,9 +90,10 @@ void excuse_items(const Nest& nest, const LiveLoop* loop) {
 
 void review_questions(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
   if (current_run().rare_feature || nest.empty()) return;
-  excuse_items(nest, loop);
   const bool needs_cpython =
       loop == nullptr || plan->mode == Mode::kSequential || stops_for_code(plan->program);
+  if (needs_cpython || !loop->definitions.classes.empty()) assume_spelt_questions();
+  excuse_items(nest, loop);
   if (needs_cpython && may_ask_otherwise(nest) && doubtful_question() && may_change_by_asking(loop))
     run_as_plain_python();
 }

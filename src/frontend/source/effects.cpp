@@ -15,8 +15,6 @@ namespace {
 
 using analysis::is_among;
 
-constexpr const char* kQuestions =
-    "__bool__ __len__ __hash__ __eq__ __ne__ __lt__ __le__ __gt__ __ge__";
 constexpr const char* kConstructors = "__new__ __init__ __post_init__";
 constexpr const char* kWalkers = "__iter__ __next__ __reversed__ __contains__ __getitem__";
 constexpr const char* kToText = "__str__ __repr__ __format__ __bytes__";
@@ -126,8 +124,7 @@ bool may_have_setter(const Node* binding) {
 // Names are told apart by their spelling alone, so one is harmless if all that it names is.
 class Effects {
  public:
-  Effects(const JobSource& source, Reads reads)
-      : source_(source), trusts_reads_(reads == Reads::kAreInferred) {
+  Effects(const JobSource& source, Reads reads) : trusts_reads_(reads == Reads::kAreInferred) {
     for (const auto& unit : source.units()) {
       for (const Node& node : unit->tree->nodes) {
         const bool sets_attribute = node.kind == Syntax::kAttribute && node.word("ctx") == "Store";
@@ -143,7 +140,7 @@ class Effects {
       const bool is_asked =
           is_among(name, kQuestions) || ((is_among(name, "__getattribute__ __get__") ||
                                           (may_be_property(*binding) && is_field(name))) &&
-                                         !trusts_reads_ && source_.has_word("dataclass"));
+                                         !trusts_reads_);
       if (is_asked && !binds_harmless_code(*binding))
         return Question{"a " + std::string(name) + " that may change something", binding->line};
     }
@@ -231,10 +228,7 @@ class Effects {
 
   bool may_walk() { return trusts_reads_ && are_harmless(kWalkers); }
 
-  bool may_look_up() {
-    return (trusts_reads_ || !source_.has_word("defaultdict")) &&
-           are_harmless("__getitem__ __missing__ __index__");
-  }
+  bool may_look_up() { return trusts_reads_ && are_harmless("__getitem__ __missing__ __index__"); }
 
   // What a text names is read as by a subscript or a dot, which the inference would see.
   bool may_look_up_by_text() { return trusts_reads_ || may_look_up(); }
@@ -454,7 +448,6 @@ class Effects {
     }
   }
 
-  const JobSource& source_;
   const bool trusts_reads_;
   std::multimap<std::string_view, const Node*> bindings_;
   std::set<const Node*> visited_;

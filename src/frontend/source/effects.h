@@ -10,6 +10,9 @@
 
 namespace chunkwise {
 
+inline constexpr const char* kQuestions =
+    "__bool__ __len__ __hash__ __eq__ __ne__ __lt__ __le__ __gt__ __ge__";
+
 struct Question {
   std::string what;  // For a receipt.
   uint32_t line = 0;

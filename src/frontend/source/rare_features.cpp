@@ -221,6 +221,10 @@ void note_change_to_record() {
   }
 }
 
+std::string as_plain_python(std::string_view reason) {
+  return std::string(kPlain).append(reason);
+}
+
 void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity) {
   const std::optional<RareFeature>& allowed = current_run().rare_feature;
   if (allowed && (allowed->sees_identity || !sees_identity)) return;

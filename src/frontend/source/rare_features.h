@@ -25,6 +25,9 @@ std::optional<RareFeature> find_rare_feature(const JobSource& source, const Name
 // ModelUnfaithful.
 void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity);
 
+// What to ban so that the job starts again as plain Python, for this reason.
+std::string as_plain_python(std::string_view reason);
+
 // The running job changes a record. Throws ModelUnfaithful if that may be meant for a copy.
 void note_change_to_record();
 

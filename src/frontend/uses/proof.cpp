@@ -4,11 +4,13 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/scoped.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/known_names.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/operators.h"
+#include "frontend/uses/premises.h"
 #include "program/operations.h"
 
 namespace chunkwise {
@@ -66,22 +68,6 @@ bool ranks_own_keys(const Node& getter) {
          call.list("args").back()->is_name(getter.at("value").word("id"));
 }
 
-// Those of a Counter that the proof relies on, or a function's code or defaults.
-bool may_replace_methods(const JobSource& source) {
-  const auto replaces = [](const Node& node) {
-    if (node.kind == Syntax::kCall && among(last_name(node.at("func")), {"setattr", "delattr"}))
-      return node.child("args") == nullptr || !node.at("args").is_name("self");
-    return node.kind == Syntax::kAttribute && node.word("ctx") != "Load" &&
-           !node.at("value").is_name("self") &&
-           (node.word("attr").starts_with("__") ||
-            among(node.word("attr"), {"most_common", "items", "values", "keys", "get"}));
-  };
-  return source.has_word("patch") || source.has_word("__setattr__") ||
-         std::ranges::any_of(source.units(), [&](const auto& unit) {
-           return std::ranges::any_of(unit->tree->nodes, replaces);
-         });
-}
-
 const Node& without_minus(const Node& node) {
   return node.kind == Syntax::kUnaryOp && node.word("op") == "USub" ? node.at("operand") : node;
 }
@@ -136,20 +122,27 @@ class Proof {
 
   Seen answer() const {
     const bool is_dict = whole().part == kDict;
-    if (!is_dict) return {.order = order_};
-    // Only a Counter's class can be changed.
-    if (PyType_HasFeature(Py_TYPE(subject_.object.ptr()), Py_TPFLAGS_HEAPTYPE) && may_patch()) {
-      return {};
+    const Seen seen =
+        is_dict ? Seen{order_, values_, entries_ ? Leaders() : leaders_} : Seen{.order = order_};
+    const bool drops_work = !seen.order || !seen.values || seen.leaders.count > 0;
+    return drops_work && assume_premises() ? seen : Seen();
+  }
+
+  bool assume_premises() const {
+    if (current_run().banned.contains(kProofs)) return false;
+    // Only a Counter's class, or the job's own, can be changed.
+    const py::handle type = subject_.object ? py::type::handle_of(subject_.object) : py::handle();
+    if (type && PyType_HasFeature(Py_TYPE(subject_.object.ptr()), Py_TPFLAGS_HEAPTYPE)) {
+      if (!assume_same_methods(type)) return false;
+      assume_same_function(py::getattr(type, "most_common", py::none()));
     }
-    return {order_, values_, entries_ ? Leaders() : leaders_};
+    std::ranges::for_each(functions_, assume_same_function);
+    if (trusts_spelling_) assume_spelt_operators();
+    return true;
   }
 
-  bool may_patch() const {
-    if (!may_patch_) may_patch_ = may_replace_methods(source_);
-    return *may_patch_;
-  }
-
-  std::string function_of(const Node& call) const {
+  std::string function_of(const Node& call) {
+    functions_.push_back(call_->names.value_of(call.at("func")));
     return call_->names.library_name_of(call.at("func"));
   }
 
@@ -167,8 +160,9 @@ class Proof {
 
   // The job's own special methods may look at anything in their operands.
   void measure(const Thing& thing) {
-    order_ |= thing.holder == OrderHolder::kUnknown &&
-              (source_.has_word("__len__") || source_.has_word("__bool__"));
+    if (thing.holder != OrderHolder::kUnknown) return;
+    order_ |= source_.has_word("__len__") || source_.has_word("__bool__");
+    trusts_spelling_ |= thing.part == kValue;
   }
 
   void see(const Node& use, const Thing& thing) {
@@ -278,7 +272,7 @@ class Proof {
         may_be_overloaded(operation, source_)) {
       return give_away(thing);
     }
-    values_ = entries_ = true;
+    values_ = entries_ = trusts_spelling_ = true;
     // The order of `d.keys() - use` and of `set(d) - use` is that of the left operand alone.
     const Node& left = operation.at("left");
     const bool is_taken_from_set = use.role == "right" && operation.word("op") == "Sub" &&
@@ -313,8 +307,9 @@ class Proof {
   void see_argument(const Node& use, const Thing& thing) {
     const Node& call = use.parent->type == "keyword" ? *use.parent->parent : *use.parent;
     const std::optional<KnownNames> callee =
-        call_->depth < kDeepestCall && !may_patch() ? call_->names.callee_of(call) : std::nullopt;
+        call_->depth < kDeepestCall ? call_->names.callee_of(call) : std::nullopt;
     if (callee && !callee->parameter_for(use).empty()) {
+      functions_.push_back(call_->names.value_of(call.at("func")));
       const Call inner{*callee, call_, &call, call_->depth + 1};
       const Scoped inside(call_, &inner);
       return see_local(callee->function(), callee->parameter_for(use), thing);
@@ -424,7 +419,8 @@ class Proof {
 
   const Subject& subject_;
   const JobSource& source_;
-  mutable std::optional<bool> may_patch_;
+  std::vector<py::object> functions_;  // Those that it has looked into, or knows.
+  bool trusts_spelling_ = false;       // Of the job's special methods.
   const Call* call_ = nullptr;
   bool order_ = false;
   bool values_ = false;

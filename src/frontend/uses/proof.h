@@ -3,7 +3,7 @@
 //
 // One walk follows the collection, its views and its values through locals, into the job's own
 // functions, and out to the frames that are waiting for it. It takes names for what they stand for
-// now, so it is valid only until the job's code runs again. For the driver's thread only.
+// now, and has that watched from then on (premises.h). For the driver's thread only.
 #pragma once
 
 #include "frontend/source/source.h"
