@@ -95,6 +95,8 @@ Task<View> Borrower::borrow(const Order& order, Schema schema, KeyInterval keys,
   view.keys = std::move(keys);
   auto make = [view, pages = std::move(pages)] { return make_segment(view, pages); };
   SegmentPtr segment = co_await offload_if_large(context_.env, bytes, std::move(make), Haste::kJob);
+  // Its records have been sampled already, but a worker names what it keeps by the view.
+  view.sample = round.sample;
   view.layers = {{std::move(segment), view.keys, Epoch{}, view.snapshot, /*bulk=*/true}};
   co_return view;
 }

@@ -117,8 +117,9 @@ struct PieceResult {
   uint64_t nanoseconds = 0;
   std::vector<RunRows> runs;
   uint64_t loading_nanoseconds = 0;  // The part of them that went on a broadcast.
+  int64_t opened_until = 0;          // Only for the executor: see driver/guard/opened_files.h.
 
-  CW_FIELDS(partial, nanoseconds, runs, loading_nanoseconds)
+  CW_FIELDS(partial, nanoseconds, runs, loading_nanoseconds, opened_until)
 };
 
 class Executor {

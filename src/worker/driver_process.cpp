@@ -9,6 +9,7 @@
 #include "driver/driver.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/opened_files.h"
 #include "driver/guard/traces.h"
 #include "driver/live_output.h"
 #include "driver/support.h"
@@ -126,6 +127,7 @@ void serve_one_job(Pipe& node, StartJob start, size_t untouched) {
     ended.driver_nanoseconds = processor_nanoseconds() - began;
     return encode(FromDriver(std::move(ended)));
   }();
+  node.send_now(encode(FromDriver(OpenedUntil{OpenedFiles::until()})));
   if (outcome.size() > kLongMessageBytes) link.send({.outcome_bytes = outcome.size()});
   try {
     node.send_now(outcome);

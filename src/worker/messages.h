@@ -111,9 +111,16 @@ struct UncutState {
   CW_FIELDS(begins)
 };
 
+// Before an outcome: see driver/guard/opened_files.h. It has no answer.
+struct OpenedUntil {
+  int64_t time = 0;
+
+  CW_FIELDS(time)
+};
+
 using FromDriver =
     std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart, JobOutcome,
-                 Compile, StartElsewhere, UncutState, LoopPlace, PrintedLines>;
+                 Compile, StartElsewhere, UncutState, LoopPlace, PrintedLines, OpenedUntil>;
 using ToDriver =
     std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure, MachineCode>;
 

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "base/sample_page.h"
 #include "codegen/compile.h"
+#include "driver/guard/opened_files.h"
 #include "exchange/space.h"
 #include "io/real/real_env.h"
 #include "runtime/partial.h"
@@ -73,7 +74,7 @@ Task<> pace(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& seat, Job
 using Ending = std::variant<JobOutcome, StartElsewhere>;
 
 Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& seat, StartJob start,
-                   JobLink& link, SupportCache& support) {
+                   JobLink& link, SupportCache& support, int64_t& opened_until) {
   if (driver.is_shared()) co_await driver.reach_checkpoint();
   // Each version of Python has its own bytecode.
   if (!driver.interpreter().environment) {
@@ -129,6 +130,9 @@ Task<Ending> serve(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& se
     } else if (const auto* lines = std::get_if<PrintedLines>(&message)) {
       link.note_printed(*lines);
       continue;
+    } else if (const auto* opened = std::get_if<OpenedUntil>(&message)) {
+      opened_until = opened->time;
+      continue;
     } else if (auto* elsewhere = std::get_if<StartElsewhere>(&message)) {
       co_return std::move(*elsewhere);
     } else {
@@ -160,6 +164,7 @@ class ProcessExecutor final : public Executor {
                           env.memory().limit() / kMemoryPerAddendByte),
                  std::move(may_read)) {
     tasks_.spawn(follow_library_files());
+    tasks_.spawn(ask_for_looks());
   }
 
   // The zygote takes a third of a second to start.
@@ -211,13 +216,15 @@ class ProcessExecutor final : public Executor {
   void set_background_user(const std::string& user) override { nursery_.set_background_user(user); }
 
   Task<PieceResult> run_piece(PieceTask task) override {
-    const std::string& libraries = task.round->libraries;
+    const std::string libraries = task.round->libraries;
     const uint64_t changes = changes_;
     // They may have changed while the piece waited for its turn.
     if (libraries_like(libraries) == libraries) {
       Interpreter interpreter = environments_.described_in(libraries);
       auto result = co_await attempt(workers_.run(std::move(task), std::move(interpreter)));
-      if (result.ok() || changes == changes_) co_return result.take();
+      if (result.ok()) co_await look_after(result->opened_until);
+      if (changes == changes_ || (result.ok() && libraries_like(libraries) == libraries))
+        co_return result.take();
     }
     throw Error(ErrorCode::kStale, "the library's files changed on {}", env_.address());
   }
@@ -256,21 +263,32 @@ class ProcessExecutor final : public Executor {
   // Killing its driver is not enough: no node would take a round that is under way.
   Task<JobOutcome> unless_files_change(LibraryFiles::Edition edition, Interpreter interpreter,
                                        Task<JobOutcome> job) {
+    const auto is_current = [&] {
+      return edition_ == edition && environments_.is_current(interpreter);
+    };
+    const auto files_changed = [&] {
+      return Error(ErrorCode::kUnreachable, "the library's files changed on {}", env_.address());
+    };
     Completions<JobOutcome> first;
     first.add(std::move(job));
     first.add([&]() -> Task<JobOutcome> {
-      while (edition_ == edition && environments_.is_current(interpreter)) {
+      while (is_current()) {
         co_await files_changed_.wait();
       }
-      throw Error(ErrorCode::kUnreachable, "the library's files changed on {}", env_.address());
+      throw files_changed();
     });
-    co_return (co_await first.next()).result.take();
+    JobOutcome outcome = (co_await first.next()).result.take();
+    if (!is_current()) throw files_changed();
+    co_return outcome;
   }
 
   Task<JobOutcome> drive_to_end(std::string user, Interpreter interpreter,
                                 const JobRequest& request, JobLink& link) {
     for (Bytes lessons; true;) {
-      Ending ending = co_await drive_once(user, interpreter, request, std::move(lessons), link);
+      int64_t opened_until = 0;
+      Ending ending =
+          co_await drive_once(user, interpreter, request, std::move(lessons), link, opened_until);
+      co_await look_after(opened_until);
       if (auto* outcome = std::get_if<JobOutcome>(&ending)) co_return std::move(*outcome);
       lessons = std::move(std::get<StartElsewhere>(ending).lessons);
       link.drop_runs();
@@ -278,7 +296,7 @@ class ProcessExecutor final : public Executor {
   }
 
   Task<Ending> drive_once(std::string user, Interpreter interpreter, const JobRequest& request,
-                          Bytes lessons, JobLink& link) {
+                          Bytes lessons, JobLink& link, int64_t& opened_until) {
     const Thrift thrift = link.memory().thrift;
     const bool is_paged = thrift == Thrift::kPages;
     const bool is_regular = drivers_.note_job(user);
@@ -306,7 +324,7 @@ class ProcessExecutor final : public Executor {
         serve(env_, *driver, seat,
               {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size(),
                driver->page_bytes(), std::move(lessons), settings_.guard_jobs, stays},
-              link, support_));
+              link, support_, opened_until));
     driver->set_paused(false);
     const bool is_gone = !outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable;
     const MemoryWatch::Verdict verdict = seat.verdict();
@@ -353,14 +371,43 @@ class ProcessExecutor final : public Executor {
     return with_zones ? fmt::format("{}{}{:016x}", text, kWithZones, edition_.zones) : text;
   }
 
+  // Returns once a look at the files that began after `time` has ended, with all that follows.
+  Task<> look_after(int64_t time) {
+    // A process that runs a job's code may say anything.
+    time = std::min(time, OpenedFiles::now());
+    while (looked_from_ <= time) {
+      CW_PROBE("worker.looked_after_an_opened_file");
+      if (looking_from_ <= time) ask_for_look();
+      co_await looked_.wait();
+    }
+  }
+
+  void ask_for_look() {
+    is_look_wanted_ = true;
+    look_wanted_.wake_all();
+  }
+
+  Task<> ask_for_looks() {
+    while (true) {
+      co_await env_.sleep(kLibraryCheckInterval);
+      ask_for_look();
+    }
+  }
+
   // Processes keep what they have read. Their pieces run again, and their jobs start again.
   Task<> follow_library_files() {
     while (true) {
-      co_await env_.sleep(kLibraryCheckInterval);
+      while (!std::exchange(is_look_wanted_, false)) {
+        co_await look_wanted_.wait();
+      }
+      looking_from_ = OpenedFiles::now();
       if (co_await environments_.refresh(env_)) announce_change();
       nursery_.retire_zygotes(std::bind_front(&Environments::is_current, &environments_));
       auto edition = co_await attempt(env_.offload([files = files_] { return files->look(); }));
-      if (!edition.ok() || std::exchange(edition_, *edition) == *edition) continue;
+      if (!edition.ok()) continue;
+      looked_from_ = looking_from_;
+      looked_.wake_all();
+      if (std::exchange(edition_, *edition) == *edition) continue;
       CW_PROBE("worker.library_files_changed");
       // The zygotes go too, so that this node is like one that has started on the new files.
       nursery_.retire_zygotes([](const Interpreter&) { return false; });
@@ -380,6 +427,12 @@ class ProcessExecutor final : public Executor {
   size_t slots_;
   std::string cpu_level_ = host_cpu_level();
   std::shared_ptr<LibraryFiles> files_ = std::make_shared<LibraryFiles>();
+  // When the latest look at the files began, and the latest that has ended well.
+  int64_t looking_from_ = OpenedFiles::now();
+  int64_t looked_from_ = looking_from_;
+  bool is_look_wanted_ = false;
+  WaitList look_wanted_;
+  WaitList looked_;
   LibraryFiles::Edition edition_ = files_->look();
   uint64_t changes_ = 0;  // Of that, or of an environment.
   Environments environments_{settings_.python_environments, settings_.folder};

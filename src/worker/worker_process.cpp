@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "base/checksum.h"
+#include "driver/guard/opened_files.h"
 #include "driver/piece_worker.h"
 #include "runtime/partial.h"
 #include "runtime/progress.h"
@@ -192,7 +193,8 @@ class WorkerProcess {
                                        keeping, broadcast);
     // It goes through the node's own memory, which is still held to the job's limit.
     if (is_paged_) result.body = packed_body(std::move(result.body));
-    return {std::move(result), processor_nanoseconds() - began, std::move(writer.runs), loading};
+    return {std::move(result), processor_nanoseconds() - began, std::move(writer.runs), loading,
+            OpenedFiles::until()};
   }
 
   Pipe& node_;

@@ -18,6 +18,7 @@
 #include "cpython/embed.h"
 #include "cpython/packages.h"
 #include "driver/driver.h"
+#include "driver/guard/opened_files.h"
 #include "driver/guard/traces.h"
 #include "frontend/memory_alarm.h"
 #include "io/paging.h"
@@ -204,6 +205,7 @@ void load_python(std::span<char* const> arguments) {
   prepare_driver();
   rehearse();
   if (!has_packages()) watch_shared_objects();
+  OpenedFiles::until();  // Its children need not answer for what it has read.
 }
 
 }  // namespace

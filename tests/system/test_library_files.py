@@ -95,6 +95,24 @@ def test_zones_that_change_under_a_round(cluster, tmp_path):
     assert job.result() == {12: RECORDS}
 
 
+def hours_in(rows, name):
+    return dict(Counter(r.at.astimezone(ZoneInfo(name)).hour for r in rows))
+
+
+def test_a_zone_that_is_replaced_as_a_job_starts(cluster, tmp_path):
+    """No node has looked at the new file yet, and none has read the old one."""
+    zones = shutil.copytree("/usr/share/zoneinfo", tmp_path / "zones", symlinks=True)
+    usual, odd = restart_last_node_with(cluster, zones, "/usr/share/zoneinfo")
+    for table, name in zip([usual, usual, odd], ["Mexico_City", "Monterrey", "Regina"]):
+        paris = {"name": "Europe/Paris"}
+        wait_until(lambda: table.submit(hours_in, paris).receipt["passes"][0]["nodes"] == 3)
+        zone = zones / "America" / name
+        old = zone.read_bytes()
+        shutil.move(shutil.copy(zones / "America/Chicago", zones / "zone.new"), zone)
+        assert table.run(hours_in, name=f"America/{name}") in [{12: RECORDS}, {13: RECORDS}]
+        zone.write_bytes(old)
+
+
 def test_files_that_are_touched_while_descriptors_are_short(cluster, tmp_path):
     module = shutil.copy(colorsys.__file__, tmp_path / "colorsys.py")
     usual, _ = restart_last_node_with(cluster, module, colorsys.__file__)
@@ -114,6 +132,24 @@ def test_modules_that_differ(cluster, tmp_path):
     for _ in range(20):
         job = usual.submit(greys)
         assert job.result() == {0.11: RECORDS} and job.receipt["passes"][0]["nodes"] < 3
+
+
+def id_sum(rows):
+    return sum(r.id / 7 for r in rows)
+
+
+def test_samples_of_borrowed_records(start_cluster, tmp_path):
+    """Of five nodes, the odd one lacks some ranges."""
+    skip_without_namespaces()
+    cluster = start_cluster(5, workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
+    fill(cluster)
+    module = shutil.copy(colorsys.__file__, tmp_path / "colorsys.py")
+    module.write_text(module.read_text() + "# Patched.\n")
+    restart_with(cluster, 4, module, colorsys.__file__)
+    table = connect_through(cluster, 4).table("t")
+    for sample in table.sample(0.5, 1), table.sample(0.5, 2):
+        assert sample.run(id_sum) == id_sum(sample.scan())
+    assert probe(cluster, "jobs.borrowed", [4]) > 0
 
 
 def test_patching_node_after_node_fails_no_job(start_cluster, tmp_path):

@@ -21,6 +21,7 @@
 #include "driver/guard/dict_iterators.h"
 #include "driver/guard/later_library.h"
 #include "driver/guard/library_code.h"
+#include "driver/guard/opened_files.h"
 #include "driver/guard/package_guards.h"
 #include "driver/guard/source_lines.h"
 #include "driver/guard/system_modules.h"
@@ -31,6 +32,7 @@
 #include "frontend/interrupt.h"
 #include "frontend/source/rare_features.h"
 #include "frontend/text_of.h"
+#include "frontend/uses/premises.h"
 
 namespace chunkwise {
 namespace {
@@ -107,8 +109,11 @@ bool opens_source(PyObject* arguments) {
 
 int audit(const char* event, PyObject* arguments, void* /*state*/) {
   const std::string_view name = event;
-  if (among(name, {"exec", "function.__new__", "object.__setattr__"})) {
+  if (name == "open" || name == "import") OpenedFiles::note();
+  if (among(name, {"exec", "function.__new__", "object.__setattr__", "object.__delattr__"})) {
     const auto noted = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+      if (name.starts_with("object.") && Py_SIZE(arguments) > 0)
+        note_change_to_function(PyTuple_GET_ITEM(arguments, 0));
       if (Py_SIZE(arguments) > 0)
         note_new_code(PyTuple_GET_ITEM(arguments, Py_SIZE(arguments) - 1));
       if (has_packages() && name == "object.__setattr__" && Py_SIZE(arguments) > 0)
