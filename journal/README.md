@@ -145,6 +145,8 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 ## The splitter: large collections
 
 - [One flow for all of a job's modules](one-flow.md)
+- [A guard on attributes that hold stand-ins](guarded-attributes.md)
+- [What collections, passes and the driver permit, and why](permissions-of-collections.md)
 - [What the driver does with large collections](what-the-driver-does-with-large-collections.md)
 - [A trial and a design for lazy collections](lazy-collections.md)
 - [Views: not building the adjacency dict](views.md)
