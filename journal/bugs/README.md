@@ -95,6 +95,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - wrong-1905: [The copy of an array or of a dict's subclass could be told from it](wrong-1905-copies-of-containers.md)
 - wrong-1907: [A kept group was read ahead, and `Flag(False)` had the value 0](wrong-1907-a-kept-group-and-flags-of-a-bool.md)
 - hang-1911: [`~Flag.A` crashed the driver](hang-1911-an-inverted-flag-crashes-the-driver.md)
+- [wrong-1906: A stand-in reaches code that was not followed](wrong-1906-a-stand-in-reaches-code-that-was-not-followed.md)
+- [wrong-2170: A word that is missing from the source is taken for proof](wrong-2170-a-missing-word-is-taken-for-proof.md)
+- [wrong-1908: A job mixes two editions of a time zone](wrong-1908-a-job-mixes-two-editions-of-a-time-zone.md)
 
 ## A name or value changed as it travelled
 
@@ -193,6 +196,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-913: A memmap in a job is no longer mapped](wrong-913-what-a-mapped-file-loses.md)
 - [wrong-1940: Polars's and DuckDB's values were changed on the way in](wrong-1940-frames-were-changed-on-the-way-in.md)
 - [wrong-1941: DuckDB read amounts ten times off, and mixed snapshots](wrong-1941-duckdb-misread-a-table.md)
+- [wrong-1900: A saved ranking is not sorted](wrong-1900-a-saved-ranking-is-not-sorted.md)
+- [wrong-1944: `save` puts named fields into each other's columns](wrong-1944-save-swaps-named-fields.md)
 
 ## Input was read on a guess
 
@@ -811,6 +816,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-919: A generator's effects on a variance's arithmetic, or on weights, came too early](wrong-919-a-generator-s-effects-on-a-mean.md)
 - [wrong-1005: A job's `log.info` vanished, and its tracebacks had no lines](wrong-1005-logs-and-tracebacks.md)
 - [wrong-1812: `tuple` in a parameter copies a large tuple](wrong-1812-tuple-in-a-parameter-copies.md)
+- [wrong-1910: Lines that CPython never reaches are logged, and real ones are lost at a timeout](wrong-1910-lines-that-cpython-never-reaches.md)
+- [hang-1911: A second sweep over a large dict with busy keys crashes the driver](hang-1911-a-second-sweep-crashes-the-driver.md)
 
 ## Other causes
 

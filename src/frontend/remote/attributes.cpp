@@ -15,7 +15,8 @@ namespace {
 // The object's `__dict__`, or a method of `object` such as `__reduce_ex__`, which reads that.
 bool shows_all(py::handle name, py::handle value) {
   PyObject* const raw = value.ptr();
-  const bool is_native = PyCFunction_Check(raw) || Py_IS_TYPE(raw, &_PyMethodWrapper_Type);
+  const bool is_native =
+      PyCFunction_Check(raw) || std::string_view(Py_TYPE(raw)->tp_name) == "method-wrapper";
   return is_native
              ? is_special(text_of(name))
              : PyDict_Check(raw) && PyUnicode_CompareWithASCIIString(name.ptr(), "__dict__") == 0;
