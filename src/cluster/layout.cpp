@@ -60,10 +60,8 @@ const TableInfo* Layout::table(TableId id) const {
 }
 
 const TableInfo* Layout::table_named(std::string_view name) const {
-  for (const auto& [id, table] : tables_) {
-    if (table.name == name && !table.draft) return &table;
-  }
-  return nullptr;
+  const auto found = published_.find(name);
+  return found == published_.end() ? nullptr : table(found->second);
 }
 
 const Range* Layout::range(RangeId id) const {
@@ -294,6 +292,7 @@ void Layout::apply(const LayoutChange& change) {
   for (const TableInfo& table : change.tables) {
     if (table.last_purge.epoch > tables_[table.id].last_purge.epoch) clear_unfilled({table.id});
     tables_[table.id] = table;
+    if (!table.draft) published_[table.name] = table.id;
     sizes_[table.id].set_columns(table.schema.columns);
     last_purge_ = std::max(last_purge_, table.last_purge.epoch);
   }
@@ -331,6 +330,9 @@ void Layout::apply(const LayoutChange& change) {
   emptyings_.insert(emptyings_.end(), change.emptyings.begin(), change.emptyings.end());
   for (TableId id : change.removed_tables) {
     std::erase_if(emptyings_, [&](const Emptying& emptying) { return emptying.table == id; });
+    // A table that replaces it has taken its name already.
+    if (const TableInfo* going = table(id); going != nullptr && table_named(going->name) == going)
+      published_.erase(going->name);
     if (const auto dropped = tables_.extract(id)) keep_purge_of(dropped.mapped());
     leased_.erase(id);
     placed_.edit().starts.erase(id);

@@ -402,6 +402,7 @@ class Layout {
   bool is_confirmed_ = false;
   CopyOnWrite<Members> members_;
   std::map<TableId, TableInfo> tables_;
+  std::map<std::string, TableId, std::less<>> published_;  // By name.
   CopyOnWrite<Placed> placed_;
   std::vector<Emptying> emptyings_;
   std::map<std::string, SnapshotTag> tags_;

@@ -136,8 +136,7 @@ AskUnpurgedLoads::Answer ClusterState::purges_held_up_by(const Load& load) const
 }
 
 const TableInfo* ClusterState::purged_namesake(const TableInfo& table) const {
-  if (!table.draft || table.created > layout_.last_purge()) return nullptr;
-  const TableInfo* named = layout_.table_named(table.name);
+  const TableInfo* named = table.draft ? layout_.table_named(table.name) : nullptr;
   return named != nullptr && table.created <= named->last_purge.epoch ? named : nullptr;
 }
 
