@@ -141,6 +141,33 @@ def test_bare_text_is_a_key_whatever_follows_its_first_byte(stream, table, mock)
     assert stream.numbers() == ["a"]
 
 
+@pytest.mark.parametrize(
+    "kind, value, key",
+    [
+        ("str", "ann", b'\0\0\0\0\7"ann"'),
+        ("str", "ann", b"Struct{n=ann}"),
+        ("str", "ann", b'"branch 7"'),
+        ("int", 1, b"2"),
+    ],
+)
+def test_a_tombstone_stops_where_kafkas_keys_are_not_the_tables(
+    stream, table, mock, kind, value, key
+):
+    stream.table, brokers = table({"n": kind}, "n"), mock(1)
+    brokers.send(0, {"n": value}, key=key)
+    stream.add(brokers)
+    stream.reach(1)
+    stream.command("change", "--ignore=other")  # A new reader takes over.
+    brokers.send(0, None, key=key)
+    assert "offset 1" in str(stream.stop_before(2))
+    stream.command("skip", "--partition=0", "--offset=1")
+    brokers.send(0, None, key={"n": value})
+    brokers.send(0, {"n": value}, key=value)
+    brokers.send(0, None, key=value)
+    stream.reach(5)
+    assert stream.numbers() == []
+
+
 def test_a_framed_key_is_no_bare_text(stream, table, mock):
     stream.table, brokers = table({"n": "str"}, "n"), mock(1)
     stream.table.write(records("ann"))

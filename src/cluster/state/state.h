@@ -110,6 +110,14 @@ struct AskStreamsAndEnds {
   void serialize(Archive& /*archive*/) {}
 };
 
+// A stream's `keyed_otherwise`, which the answers above lack. From protocol 7.
+struct AskOtherKeys {
+  using Answer = std::set<int32_t>;
+  StreamId stream;
+
+  CW_FIELDS(stream)
+};
+
 // See Streams::last_secret.
 struct AskLastSecret {
   using Answer = Epoch;
@@ -140,7 +148,7 @@ struct AskWritesToLosses {
 using Question =
     std::variant<AskWritesToLosses, AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts,
                  AskLoadParts, AskBatch, AskIfAbandoned, AskLoadProgress, AskLastChanges,
-                 AskStreams, AskUnpurgedLoads, AskLastSecret, AskStreamsAndEnds>;
+                 AskStreams, AskUnpurgedLoads, AskLastSecret, AskStreamsAndEnds, AskOtherKeys>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -306,6 +314,10 @@ class ClusterState final : public StateMachine {
   AskLastChanges::Answer answer(const AskLastChanges& ask) const;
   AskStreams::Answer answer(const AskStreams& /*ask*/) const { return streams_.all(); }
   const Streams& answer(const AskStreamsAndEnds& /*ask*/) const { return streams_; }
+  AskOtherKeys::Answer answer(const AskOtherKeys& ask) const {
+    const auto found = streams_.all().find(ask.stream);
+    return found == streams_.all().end() ? AskOtherKeys::Answer() : found->second.keyed_otherwise;
+  }
   Epoch answer(const AskLastSecret& /*ask*/) const { return streams_.last_secret(); }
   AskUnpurgedLoads::Answer answer(const AskUnpurgedLoads& ask) const;
   Incarnation answer(const AskIncarnation& ask) const;

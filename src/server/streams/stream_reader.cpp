@@ -137,6 +137,12 @@ Task<> StreamReader::read_until_outdated() {
   StoreNode& store = host_.store;
   StreamInfo stream;
   std::tie(stream, connected_at_) = co_await ask_log();
+  // If that is of later offsets, no batch of this connection commits.
+  if (store.view().layout().protocol() >= kProtocolOf07) {
+    const LogReply reply =
+        co_await store.log().query(encode(Question(AskOtherKeys{id_})), env.now() + kTimeout);
+    stream.keyed_otherwise = decode<AskOtherKeys::Answer>(reply.bytes);
+  }
   if (!watch_ || watch_->source() != stream.source)
     watch_ = std::make_shared<TopicWatch>(stream.source);
   const TableInfo table = co_await store.client().find_table(stream.table, env.now() + kTimeout);
