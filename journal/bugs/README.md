@@ -394,6 +394,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-1141: A restored table is read into from past its offsets](loss-1141-earliest-into-a-restored-table.md)
 - [loss-1011: A stream missed deletes in gaps that it judged on trust](loss-1011-gaps-judged-on-trust.md)
 - [loss-1926: A stream skipped records after a tag was restored, and stopped checking topic ids](loss-1926-checks-that-a-stream-left-out.md)
+- [loss-1930: Tombstones with framed keys deleted nothing](loss-1930-tombstones-with-framed-keys.md)
 
 ## A job's copies did not learn what became of it
 
@@ -578,6 +579,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1201: A job got no page files if a sample of its memory picked the driver](hang-1201-a-sample-chose-who-got-page-files.md)
 - hole-2125: [A page of JSON passed the node's memory](hole-2125-a-json-page-passed-the-nodes-memory.md)
 - [hang-2140: A restore that did not fit stopped all writes for half an hour](hang-2140-a-failed-restore-kept-the-disks-full.md)
+- [hang-2143: A restore of thousands of tables toppled the log's leader](hang-2143-a-large-draft-toppled-the-leader.md)
 
 ## A message named the wrong cause
 
