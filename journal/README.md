@@ -222,6 +222,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [The page shows where time goes, and how old its figures are](page-shows-time-and-age.md)
 - [A new user's trial](new-user-trial.md)
 - [An analyst's trial](analysts-trial.md)
+- [Who a user is, and changes that the log works out](users-in-the-log.md)
 
 ## Exact answers
 

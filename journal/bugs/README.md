@@ -428,6 +428,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-731: A copy of a save that had been stopped was made](promise-731-a-copy-of-a-stopped-save.md)
 - [promise-814: A cancelled save was run again by its client, and made](promise-814-a-cancelled-save-was-retried.md)
 - [promise-823: A cancelled save was made after its node had stopped](promise-823-a-cancelled-save-whose-node-stopped.md)
+- [wrong-2121: A token function's error hid a change that was made](wrong-2121-a-token-function-hid-a-change.md)
 
 ## A right or a purge was checked in too few places
 
@@ -479,6 +480,12 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-1140: A reject that was deleted and purged was written again](hole-1140-an-erased-reject-came-back.md)
 - [wrong-1181: A node served while it had files that had missed a purge](wrong-1181-files-that-missed-a-purge.md)
 - [hole-1965: a purge left erased keys outside the records, and did not say so](hole-1965-erased-keys-outside-the-records.md)
+- [hole-1960: A restore gave revoked rights back](hole-1960-a-restore-gave-rights-back.md)
+- [hole-1961: An address gave an account, and any stranger was a user](hole-1961-an-address-gave-an-account.md)
+- [hole-1962: A token or a group outlived its revocation](hole-1962-a-token-outlived-its-revocation.md)
+- [hole-1963: A node that missed a rotation took the ended token](hole-1963-an-ended-secret-still-worked.md)
+- [hole-1964: A kept result outlived the right to its table](hole-1964-a-result-outlived-the-right.md)
+- [promise-1966: Valid users were denied](promise-1966-valid-users-were-denied.md)
 
 ## Something had no bound, or one that all users shared
 
