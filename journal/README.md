@@ -28,6 +28,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [Fast failover without false elections](commit-log-timing.md)
 - [A slow leader resigns](slow-leaders.md)
 - [A disk from when the log had other voters](earlier-voters.md)
+- [Trusting only the newest log](trusting-only-the-newest-log.md)
 - [Refusals that would close loss-10 and loss-14](refusals-after-a-rollback.md)
 - [The stall after an election, and the cells' keys](stall-after-an-election.md)
 - [Keeping 1,000 nodes away from the commit log](gates.md)
@@ -40,6 +41,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [A cell that is slow as a whole](slow-cells.md)
 - [8,000 nodes and 400,000 ranges in the simulator](the-real-size.md)
 - [A write whose cost does not grow](vouching-at-any-size.md)
+- [What giving up a range keeps](what-giving-up-keeps.md)
 - [Work on an event loop that grew with the cluster](nothing-grows-on-a-loop.md)
 - [Two timed tests that failed when the random draws moved](two-timed-tests.md)
 - [Writes that could not be delivered](undeliverable-writes.md)

@@ -22,7 +22,7 @@ One holder is enough, as each has taken every write since the last copy died. Th
 | have a holder look at its files before it vouches or syncs | a listing for each write, and it misses rot |
 | promise only "after the loss was noticed" | a weaker promise |
 | keep a damaged replica's layers in place, above an emptying | a replica's epoch would no longer say which side of the emptying it is on |
-| **read them, and commit the records with the emptying** | chosen. The mechanism was there. It is bounded by 1/16 of a node's memory, and past that it asks for `--discard-older` |
+| **read them, and commit the records with the emptying** | chosen. The mechanism was there. It is bounded by one message and by 1/16 of a node's memory, and past that it asks for `--discard-older` |
 
 A lost chunk's keys are known only by their bounds, so it drops every earlier record within them. The chunk was stored on living disks, so those records are from before a loss. Only a second loss can make one of them a write from after the first, and the command counts them.
 A lost load is different, as it may commit after the loss. 0.6 kept what was written between its staging and its commit, which can be stale, and dropping that can take a later write. Nothing can tell, so the command stops and asks.
@@ -42,6 +42,7 @@ An update of a lost record cannot be kept, as the rest of the record is unknown.
 Keeping deletes costs their room, so it needs an end. A clock would be a guess at how long a restore takes. A purge must erase deleted keys anyway, so it is the end, and `refill` then refuses and says why.
 
 Two changes leave no trace of a record that is not there: a delete by prefix, and a save that replaces the table. The log takes their keys out of the unfilled set. An update that met no record is resolved before the look, so it does not count as a change.
+That means asking for changed keys with all their columns. Pages of them had only the key's, and joining those of two ranges crashed the node. One range hid that, and the runbooks' test showed it in three runs of four.
 
 ## Rebuilding replicas from segments alone
 

@@ -306,6 +306,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [A range stayed down, though each holder had all its records](hang-a-replica-that-a-newer-one-overlaps.md)
 - [loss-1925: A backup at a tag lacked tables and said `all`, and 0.5 erased its tag](loss-1925-what-a-tags-backup-lacked.md)
 - [loss-1924: A backup built on a rotten page, and `--keep` removed the last whole one](loss-1924-a-backup-built-on-a-rotten-page.md)
+- [loss-1920: Giving up a range brought deleted records back, and took later writes](loss-1920-giving-up-brought-records-back.md)
+- [loss-1921: The runbook for lost ranges undid newer writes and deletes](loss-1921-the-runbook-undid-newer-writes.md)
+- [loss-2180: An update of a record whose copies are all destroyed is acknowledged, and lost](loss-2180-an-update-of-a-destroyed-record.md)
 - [promise-2142: One unreadable sector stopped every later backup](promise-2142-an-unreadable-file-stopped-all-backups.md)
 
 ## Nodes were counted in place of machines
@@ -745,6 +748,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [A founder that was killed at once had spent `--found`](promise-60-a-founding-can-be-resumed.md)
 - [hang-1183: A client stopped at a node of another cluster](hang-1183-a-node-of-another-cluster.md)
+- [loss-1919: `trust-disks` elected former voters](loss-1919-trust-disks-elected-former-voters.md)
+- [loss-1922: Another cluster acknowledged a client's writes](loss-1922-another-cluster-took-a-clients-writes.md)
+- [loss-1923: Two seeds that were set up again founded a second cluster with the same id](loss-1923-two-seeds-founded-a-second-cluster.md)
+- [hang-1987: A sound cluster refused its restore as "new"](hang-1987-a-sound-cluster-was-taken-for-new.md)
 - [promise-2100: a forgotten node never joined again once its seeds had left](promise-2100-a-forgotten-node-asked-only-its-seeds.md)
 - [promise-2240: after one `trust-disks`, an old disk without seeds was never stopped](promise-2240-trust-that-never-ended.md)
 - [hang-2103: a pair does not take a new machine in place of a dead seed](hang-2103-replacing-a-seed-of-a-pair.md)

@@ -36,8 +36,8 @@ def may_be_one(one: str, other: str) -> bool:
     return (is_open(one) or is_open(other)) and one.split("-")[0] == other.split("-")[0]
 
 
-def _ask_names(addresses: Sequence[str], get: Get) -> dict[str, str]:
-    """An address of each cluster, by its name."""
+def _ask_names(addresses: Sequence[str], get: Get) -> tuple[dict[str, str], int]:
+    """An address of each cluster, by its name, and how many addresses gave a name."""
     answers = queue.SimpleQueue[tuple[str, str]]()
 
     def ask(address: str) -> None:
@@ -63,14 +63,14 @@ def _ask_names(addresses: Sequence[str], get: Get) -> dict[str, str]:
         if name and is_open(same):
             found.pop(same, None)
             found[name] = address
-    return found
+    return found, named
 
 
 def find_cluster_at(addresses: Sequence[str], get: Get) -> str:
     """The cluster that they lead to, if any says. One that refuses the token is passed over."""
     asked = random.SystemRandom().sample(addresses, min(len(addresses), MOST_ASKED))
-    found = _ask_names(asked, get)
-    if len(found) > 1:
+    found, named = _ask_names(asked, get)
+    if len(found) > 1 or named < len(asked):
         for name, address in list(found.items()):
             response = get(address, "/v1/node?timeout=2")
             if response and response.status == http.HTTPStatus.UNAUTHORIZED:

@@ -250,7 +250,7 @@ def connect(
             ca_file = folder / "ca.pem"
         transport = Transport(lambda: _addresses_in(folder), token or _read_token(folder), ca_file)
         if token:  # An issuer's may be good for another cluster too.
-            transport.find_cluster()
+            transport.find_cluster(timeout)
         return Database(transport, folder)
 
     addresses = [part.strip() for part in (where.split(",") if isinstance(where, str) else where)]
@@ -260,7 +260,7 @@ def connect(
     if not token:
         raise Denied("pass token=, or set CHUNKWISE_TOKEN; it is in the cluster's file 'token'")
     transport = Transport(lambda: addresses, token, ca_file)
-    transport.find_cluster()
+    transport.find_cluster(timeout)
     transport.learn_nodes(timeout)
     return Database(transport)
 

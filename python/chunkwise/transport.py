@@ -6,6 +6,7 @@ Thread-safe.
 """
 
 import contextlib
+import functools
 import http.client
 import io
 import ipaddress
@@ -213,10 +214,12 @@ class Transport:
         except Exception as error:  # As a refusal, it cannot hide that a change may have been made.
             raise Denied(f"the function that was given as token= failed: {error!r}") from error
 
-    def find_cluster(self) -> None:
+    def find_cluster(self, timeout: float) -> None:
         """Raises InvalidInput if its addresses lead to several that may take the token."""
         if len(self._addresses) > 1:
-            self._cluster = cluster_name.find_cluster_at(self._addresses, self._get_once)
+            check_timeout(timeout)
+            get = functools.partial(self._get_once, patience=min(CHANGE_SHARE, timeout / 4))
+            self._cluster = cluster_name.find_cluster_at(self._addresses, get)
 
     def leave_parent(self) -> None:
         """A node cancels a request only once every process has closed its socket."""
@@ -483,9 +486,11 @@ class Transport:
                 self._cluster = named
             return bool(named) and named == self._cluster
 
-    def _get_once(self, address: str, path: str) -> http.client.HTTPResponse | None:
+    def _get_once(
+        self, address: str, path: str, patience: float
+    ) -> http.client.HTTPResponse | None:
         with contextlib.suppress(Error, NodeFailure, OSError, http.client.HTTPException):
-            with contextlib.closing(self._connect(address, CHANGE_SHARE)) as connection:
+            with contextlib.closing(self._connect(address, patience)) as connection:
                 token = (
                     {"Authorization": f"Bearer {self._current_token()}"}
                     if path != "/health"

@@ -10,6 +10,7 @@ namespace {
 // It holds the slices, their records and the chunks, and a holder then gets them in one epoch.
 constexpr uint64_t kMemoryPerByte = 16;
 constexpr Duration kRemainsTimeout = 20s;
+constexpr uint64_t kMostRemainsBytes = kMaxMessageBytes / 4 * 3;  // They come in one reply.
 
 // The lost keys for which a write is still worth keeping, by its epoch.
 class WantedKeys {
@@ -199,7 +200,9 @@ class Salvage::Search {
     co_return found ? found.take() : std::vector<Remains>();
   }
 
-  uint64_t room() const { return most_bytes() - std::min(most_bytes(), file_bytes_); }
+  uint64_t room() const {
+    return std::min(most_bytes() - std::min(most_bytes(), file_bytes_), kMostRemainsBytes);
+  }
 
   // False if they are left out. `wanted` leaves out what an earlier emptying has taken.
   Task<bool> add(std::vector<Remains> found, WantedKeys* wanted) {
@@ -207,12 +210,13 @@ class Salvage::Search {
     if (size > room()) {
       if (command_.losses.size() > 1) bytes += most_bytes() + 1;
       if (!fits() || accepted_.discard_older) co_return false;
-      throw Error(ErrorCode::kInvalidInput,
-                  "the files that are left of {} have more records than fit in 1/{} of the memory "
-                  "of {}, and some may have been written after the loss. Give that node more "
-                  "node_memory_bytes or, to go on without them, add --discard-older",
-                  node_.view.layout().describe(table_.id, command_.losses[0].keys.intervals()[0]),
-                  kMemoryPerByte, env_.address());
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "the files that are left of the keys {} have more than the {} MiB of records that {} "
+          "can keep, and some may have been written after the loss. Copy the holders' "
+          "folders if you want them, and add --discard-older",
+          node_.view.layout().describe(table_.id, command_.losses[0].keys.intervals()[0]),
+          room() >> 20, env_.address());
     }
     bytes += size;
     file_bytes_ += size;

@@ -10,7 +10,8 @@ namespace {
 Page read_part(const Round& round, PagePart part, uint64_t max_records, size_t max_bytes) {
   if (round.changed_after && !part.keys.empty()) {
     const KeyInterval keys = part.keys.intervals().front().hull(part.keys.intervals().back());
-    return read_changed_keys(part.view, keys, *round.changed_after, max_records, max_bytes);
+    return read_changed_keys(part.view, keys, *round.changed_after, max_records, max_bytes,
+                             round.code.columns);
   }
   const PageRequest request{std::move(part.keys), round.code.columns, max_records};
   if (part.sides.empty() && !round.source.table) {

@@ -110,7 +110,10 @@ class OperatedCluster:
                 and set(status["log"]["voters"]) <= up
             )
 
-        wait_until(is_whole, 120, "a whole cluster")
+        try:
+            wait_until(is_whole, 120, "a whole cluster")
+        except AssertionError as error:
+            raise AssertionError(self.run("status", check=False)) from error
 
     def drain(self, node: int) -> None:
         address = self.addresses[node]

@@ -28,20 +28,31 @@ def first_account(rows):
     return {(row.account, row.serial): 5 for row in rows if row.account == 0}
 
 
+def backed_up(start_cluster, place, size=1):
+    cluster = start_cluster(1, flush_interval="100ms", snapshot_retention="1s", workers=1)
+    table = cluster.connect().create_table("t", COLUMNS, ["account", "serial"])
+    sample = [{"account": account, "serial": 0} for account in range(100)]
+    assert (table.presplit(sample, total_bytes=size) > 1) == (size > 1)
+    table.load([record(key, 100) for key in KEYS])
+    table.purge()  # The log then has none of them.
+    cluster.command("backup", place)
+    return cluster, table
+
+
+def give_up_and_restore(cluster, place):
+    wait_until(lambda: cluster.status()["ranges_lost"])
+    assert "Kept" in cluster.command("give-up-ranges", "t", "--accept-loss").stdout
+    cluster.command("restore", place, "--table", "t", "--as", "old")
+
+
 @pytest.fixture
 def emptied(start_cluster, tmp_path):
     """A table whose keys have all been given up, beside its backup as `old`."""
-    cluster = start_cluster(1, flush_interval="100ms", snapshot_retention="1s", workers=1)
-    table = cluster.connect().create_table("t", COLUMNS, ["account", "serial"])
-    table.load([record(key, 100) for key in KEYS])
-    table.purge()  # The log then has none of them.
-    cluster.command("backup", tmp_path)
+    cluster, table = backed_up(start_cluster, tmp_path, size=1 << 28)
     cluster.command("down")
     shutil.rmtree(Path(cluster.nodes[0]["dir"]) / "segments")
     cluster.up()
-    wait_until(lambda: cluster.status()["ranges_lost"])
-    cluster.command("give-up-ranges", "t", "--accept-loss")
-    cluster.command("restore", tmp_path, "--table", "t", "--as", "old")
+    give_up_and_restore(cluster, tmp_path)
     return cluster, table
 
 
@@ -52,7 +63,7 @@ def refill(cluster, source="old", check=True):
 def test_no_kind_of_change_is_undone_however_long_ago_it_was(emptied):
     cluster, table = emptied
     expected = dict.fromkeys(KEYS, 100)
-    table.write([record((1, 0), 0), record((2, 1), 0)])
+    table.write([record((1, 0), 0), record((2, 1), 0), record((99, 0), 100)])
     table.load([record((1, 1), 0)])
     table.delete([(2, 0), (2, 1)])
     cluster.command("delete", "t", "--prefix", 3)
@@ -68,7 +79,7 @@ def test_no_kind_of_change_is_undone_however_long_ago_it_was(emptied):
     cluster.up()
     table.add_column("note", "str")
     table.update([record((4, 0), 7)])  # It meets no record.
-    assert "put 986 records of old back" in refill(cluster).stdout
+    assert "put 985 records of old back" in refill(cluster).stdout
     assert contents(table) == expected
     table.delete([(5, 0)])
     assert "put 0 records" in refill(cluster).stdout
@@ -137,14 +148,20 @@ def test_a_table_that_does_not_fit_is_refused(emptied):
     assert len(table) == 0
 
 
-def test_what_a_node_takes_after_its_files_are_destroyed_is_kept(start_cluster, tmp_path):
-    cluster = start_cluster(1, flush_interval="100ms", workers=1)
-    table = cluster.connect().create_table("t", COLUMNS, ["account", "serial"])
-    table.load([record(key, 100) for key in KEYS])
-    table.purge()
-    cluster.command("backup", tmp_path)
+def destroy_files_of_running_node(start_cluster, place):
+    cluster, table = backed_up(start_cluster, place)
     for file in Path(cluster.nodes[0]["dir"]).glob("segments/*"):
         os.truncate(file, 0)
+    return cluster, table
+
+
+def give_up_and_refill(cluster, place):
+    give_up_and_restore(cluster, place)
+    refill(cluster)
+
+
+def test_what_a_node_takes_after_its_files_are_destroyed_is_kept(start_cluster, tmp_path):
+    cluster, table = destroy_files_of_running_node(start_cluster, tmp_path)
     expected = dict.fromkeys(KEYS, 100)
     with contextlib.suppress(chunkwise.Unavailable):
         table.delete([(1, 0)], timeout=5)
@@ -153,8 +170,16 @@ def test_what_a_node_takes_after_its_files_are_destroyed_is_kept(start_cluster, 
         expected[2, 0] = 0
         table.load([record((3, 0), 0)], timeout=5)
         expected[3, 0] = 0
-    wait_until(lambda: cluster.status()["ranges_lost"])
-    assert "Kept" in cluster.command("give-up-ranges", "t", "--accept-loss").stdout
-    cluster.command("restore", tmp_path, "--table", "t", "--as", "old")
-    refill(cluster)
+    give_up_and_refill(cluster, tmp_path)
     assert contents(table) == expected
+
+
+@pytest.mark.known_issue("loss-2180", raises=AssertionError)
+def test_an_update_after_the_files_are_destroyed_is_refused_or_kept(start_cluster, tmp_path):
+    # The node may happen to look at its files just then.
+    for place in tmp_path / "first", tmp_path / "second", tmp_path / "third":
+        cluster, table = destroy_files_of_running_node(start_cluster, place)
+        with contextlib.suppress(chunkwise.Unavailable):
+            table.update([record((1, 0), 0)], timeout=5)
+            give_up_and_refill(cluster, place)
+            assert contents(table)[1, 0] == 0

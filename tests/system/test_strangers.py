@@ -160,3 +160,12 @@ def test_addresses_of_two_clusters_stop_a_client_and_the_command(twins):
     for address in addresses:
         with chunkwise.connect(address, token=token) as db:
             assert len(db.tables()) == 1
+
+
+def test_a_stranger_that_answers_first_is_not_taken_for_a_slow_cluster(start_cluster, stranger):
+    own = start_cluster(1, node_memory_bytes="400M", workers=1)
+    addresses = [stranger, own.nodes[0]["address"]]
+    line = [find_program(), "tables", f"--address={','.join(addresses)}", f"--token={own.token}"]
+    own.pause(0)
+    threading.Timer(2, own.resume, [0]).start()
+    assert subprocess.run(line).returncode == 0

@@ -19,6 +19,7 @@ std::string_view secret_in(std::string_view name) {
 struct Found {
   std::string name;
   Address node;
+  size_t nodes = 1;
 };
 
 Task<std::vector<Found>> ask_names(std::vector<Address> nodes, const GetFromNode& get) {
@@ -39,8 +40,8 @@ Task<std::vector<Found>> ask_names(std::vector<Address> nodes, const GetFromNode
         found, [&](const Found& each) { return may_be_one_cluster(each.name, name); });
     if (same == found.end()) {
       found.push_back({std::string(name), nodes[done->index]});
-    } else if (same->name.ends_with('-')) {
-      *same = {std::string(name), nodes[done->index]};
+    } else if (++same->nodes; same->name.ends_with('-')) {
+      *same = {std::string(name), nodes[done->index], same->nodes};
     }
   }
   co_return found;
@@ -77,8 +78,8 @@ void KnownCluster::learn_once(const std::function<std::string()>& find) {
 
 Task<std::string> find_cluster_at(std::vector<Address> nodes, GetFromNode get) {
   nodes.resize(std::min(nodes.size(), kMostAsked));
-  const std::vector<Found> found = co_await ask_names(std::move(nodes), get);
-  if (found.size() < 2) co_return found.empty() ? "" : found.front().name;
+  const std::vector<Found> found = co_await ask_names(nodes, get);
+  if (!found.empty() && found.front().nodes == nodes.size()) co_return found.front().name;
   std::vector<Found> left;
   for (const Found& each : found) {
     Result<HttpResponse> response = co_await attempt(get(each.node, "/v1/node?timeout=2"));
