@@ -203,6 +203,7 @@ class Transport:
         self._learnt_at: float | None = None
         self._has_connected = False
         self._cluster = ""  # Its name, which is only ever made more exact.
+        self._has_taken_token = False  # Release 0.5 gives no name, and a proxy may drop it.
         self._own = weakref.WeakSet[http.client.HTTPConnection]()  # Known to lead there.
         self.pythons: list[str] = []  # The versions in the environments of the last node to answer.
         self.add_nodes(addresses())
@@ -314,7 +315,7 @@ class Transport:
                     unanswered, began = False, self._epoch_within(0, remaining)
             except Error as error:
                 in_doubt = changes_data and (unanswered or isinstance(error, Internal))
-                if isinstance(error, Denied) and not self._cluster:
+                if isinstance(error, Denied) and not self._knows_cluster():
                     cause = denial = error  # That node may be of another cluster.
                 elif error.settled or not in_doubt:
                     raise
@@ -328,7 +329,7 @@ class Transport:
                 share *= 2
             tried.add(attempt.address)
             if len(tried) >= len(self._addresses):
-                if denial and not self._cluster:
+                if denial and not self._knows_cluster():
                     break
                 tried.clear()
                 time.sleep(max(0, min(pause, deadline - time.monotonic())))
@@ -337,7 +338,7 @@ class Transport:
                     self.add_nodes(self._find_addresses())
         if changes_data and unanswered:
             raise OutcomeUnknown(f"the change may or may not have been applied: {cause}")
-        if denial and not self._cluster:
+        if denial and not self._knows_cluster():
             raise denial
         raise Unavailable(f"gave up after {timeout:g} s: {cause}")
 
@@ -481,10 +482,14 @@ class Transport:
                 known and not named and response.status == 401
             ):
                 raise NodeFailure(address, Denied("it is a node of another cluster"), sent=False)
-            has_taken_token = response.status in (200, 403) and path.startswith("/v1/")
-            if has_taken_token and named and cluster_name.is_open(known):
-                self._cluster = named
+            if response.status in (200, 403) and path.startswith("/v1/"):
+                self._has_taken_token = True
+                if named and cluster_name.is_open(known):
+                    self._cluster = named
             return bool(named) and named == self._cluster
+
+    def _knows_cluster(self) -> bool:
+        return self._has_taken_token or bool(self._cluster)
 
     def _get_once(
         self, address: str, path: str, patience: float

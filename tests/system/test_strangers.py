@@ -169,3 +169,16 @@ def test_a_stranger_that_answers_first_is_not_taken_for_a_slow_cluster(start_clu
     own.pause(0)
     threading.Timer(2, own.resume, [0]).start()
     assert subprocess.run(line).returncode == 0
+
+
+def test_asking_for_names_stays_within_the_timeout_of_connect(monkeypatch):
+    waits = []
+
+    def refuse(address, timeout, *_):
+        waits.append(timeout)
+        raise ConnectionRefusedError
+
+    monkeypatch.setattr(socket, "create_connection", refuse)
+    with pytest.raises(chunkwise.Unavailable):
+        chunkwise.connect(["127.0.0.1:1", "127.0.0.1:2"], token="any", timeout=0.4)
+    assert max(waits[:2]) <= 0.4

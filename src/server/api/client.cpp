@@ -131,11 +131,13 @@ Task<> ApiClient::greet(const HttpRequest& request) {
 
 void ApiClient::recognise(const HttpRequest& request, const HttpResponse& response) {
   const std::string_view named = cluster_named_in(response);
-  if ((response.status == 200 || response.status == 403) && request.target.starts_with("/v1/"))
+  if ((response.status == 200 || response.status == 403) && request.target.starts_with("/v1/")) {
+    has_taken_token_ = true;
     cluster_->learn(named);
+  }
   // Release 0.5 gives no name.
   if (!may_be_one_cluster(cluster_->name(), named) ||
-      (knows_cluster() && named.empty() && response.status == 401)) {
+      (!cluster_->name().empty() && named.empty() && response.status == 401)) {
     throw Error(ErrorCode::kStale, "{} is a node of another cluster", nodes_[current_]);
   }
 }
@@ -221,7 +223,8 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
   doubts_ = {};
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
     request.headers[kAttemptHeader] = fmt::format("{}.{}", call, attempts++);
-    if (knows_cluster()) request.headers[kClusterHeader] = cluster_->name();
+    if (std::string name = cluster_->name(); !name.empty())
+      request.headers[kClusterHeader] = std::move(name);
     doubts_.ended_attempt = false;
     const Time sent = heard_at_ = scheduler_.now();
     Result<HttpResponse> response = try_once(request, silence);

@@ -57,7 +57,7 @@ class ApiClient {
   // After a failure, the next call goes to the next node.
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
   std::string find_cluster();
-  bool knows_cluster() const { return !cluster_->name().empty(); }
+  bool knows_cluster() const { return has_taken_token_ || !cluster_->name().empty(); }
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
   // Comes first on each connection, so that no other cluster's node is sent `request`.
   Task<> greet(const HttpRequest& request);
@@ -79,6 +79,7 @@ class ApiClient {
   size_t current_ = 0;
   size_t moves_ = 0;
   std::shared_ptr<KnownCluster> cluster_ = std::make_shared<KnownCluster>();
+  bool has_taken_token_ = false;  // Release 0.5 gives no name, and a proxy may drop it.
   bool has_been_answered_ = false;
   bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
   bool is_final_ = false;    // And for all later ones.
