@@ -1,8 +1,8 @@
 # promise-2240: after one `trust-disks`, an old disk without seeds was never stopped
 
-**Found by** an independent tester (a model), by reading, and then shown in the simulator.
+**Found by** an independent tester (a model), by reading. It was not run without the fix.
 
-**How it showed.** A node without seeds was once trusted, and imaged later. The cluster grew, and the image was put back. The node served a second history, and the nodes that reached it did not stop it. They did refuse to follow it.
+**How it would show.** A node without seeds was once trusted, and imaged later. The cluster grew, and the image was put back. The node served a second history, and the nodes that reached it did not stop it. They did refuse to follow it.
 
 **Cause.** `trust-disks` notes in the landmark that the log may lack what others have seen, so that they do not stop its leader. Nothing took the note off again, and every later image had it.
 
