@@ -99,6 +99,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-2170: A word that is missing from the source is taken for proof](wrong-2170-a-missing-word-is-taken-for-proof.md)
 - [wrong-1908: A job mixes two editions of a time zone](wrong-1908-a-job-mixes-two-editions-of-a-time-zone.md)
 - [wrong-1909: A client outside UTC gets other days than its local run](wrong-1909-local-time-is-not-the-clients.md)
+- wrong-2160: [More short cuts of the lowering had no ground](wrong-2160-more-permissions-of-the-lowering.md)
+- wrong-2161: [An array of totals was read too late](wrong-2161-an-array-of-totals-was-read-late.md)
 
 ## A name or value changed as it travelled
 

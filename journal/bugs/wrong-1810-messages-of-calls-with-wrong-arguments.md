@@ -17,4 +17,6 @@
 **Fix.** Open. It was found in the release's last hour, and each of these jobs fails in CPython too. One was built for the first, third and fourth rows: call a built-in method through its class's descriptor,
 use no model of `reduce` if its second argument is not iterable, and check a lazy model's arguments with the generator itself or an empty list in place of a tuple. It passed the written cases and the recorded plans, and left the other two rows as they are.
 
-**Test.** `test_message_of_a_call_with_wrong_arguments` has the first, third and fourth rows, and the last as an expected failure.
+The guards of the last row now take any arguments, and let the real function complain. Only the second row is still open: a stand-in gives out the filled set's bound method, and no hook sees a call that has only keywords.
+
+**Test.** `test_message_of_a_call_with_wrong_arguments` has every row, and the second as an expected failure.

@@ -1,7 +1,5 @@
 #include "frontend/lower/dropped_caches.h"
 
-#include <opcode.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -23,11 +21,11 @@ namespace {
 // The name under which it is banned to drop a cache.
 constexpr const char* kDroppedCaches = "<dropped caches>";
 
-#if PY_MINOR_VERSION >= 12
-constexpr std::array kNamingOpcodes = {LOAD_ATTR, IMPORT_FROM, CALL_INTRINSIC_1};
-#else
-constexpr std::array kNamingOpcodes = {LOAD_ATTR, LOAD_METHOD, IMPORT_FROM, IMPORT_STAR};
-#endif
+constexpr size_t kMostOrigins = 256;
+constexpr int64_t kMostStepsForOrigins = 1 << 23;
+constexpr int64_t kFirstCredit = 1 << 16;
+constexpr int64_t kCreditForEachCall = 4;
+constexpr int64_t kStepsForTheContext = 100;
 
 // Whether a key's part equals only those of the pieces' values that are just like it.
 bool is_apart(py::handle part, analysis::Kinds numbers) {
@@ -84,49 +82,24 @@ bool is_listed_as_fixed(py::handle result, int depth = 20) {
   });
 }
 
-// Whether the attribute that is being read is named by the running instruction.
-bool is_spelt_out() {
-  PyFrameObject* const frame = PyEval_GetFrame();
-  if (frame == nullptr || PyFrame_GetLasti(frame) < 0) return true;
-  const py::object code = checked(reinterpret_cast<PyObject*>(PyFrame_GetCode(frame)));
-  const py::object bytes = checked(PyCode_GetCode(reinterpret_cast<PyCodeObject*>(code.ptr())));
-  return std::ranges::count(
-             kNamingOpcodes,
-             static_cast<uint8_t>(PyBytes_AS_STRING(bytes.ptr())[PyFrame_GetLasti(frame)])) > 0;
+bool caches_job_function(py::handle cache) {
+  PyObject* const function = function_in_cache(cache).ptr();
+  return PyFunction_Check(function) &&
+         current_run().source.definition_of(PyFunction_GET_CODE(function)) != nullptr;
 }
 
-bool is_table_of_job(PyObject* module, PyObject* /*name*/, PyObject* value) {
-  if (!PyDict_CheckExact(value) && !PyList_CheckExact(value) && !PySet_CheckExact(value) &&
-      !PyTuple_CheckExact(value)) {
-    return false;
-  }
-  // A job that takes the whole namespace is not split at all.
-  if (value == PyModule_GetDict(module)) return false;
-  PyObject* const builtins = PyDict_GetItemString(PyModule_GetDict(module), "__builtins__");
-  return builtins != nullptr && is_job_builtins(builtins) && !is_literal(value);
-}
-
-bool is_job_function(py::handle object) {
-  return PyFunction_Check(object.ptr()) &&
-         current_run().source.definition_of(PyFunction_GET_CODE(object.ptr())) != nullptr;
-}
-
-bool shows_entries(PyObject* cache, PyObject* name, PyObject* /*value*/) {
-  return among(text_of(name), {"cache_clear", "cache_info"}) &&
-         is_job_function(py::getattr(cache, "__wrapped__", py::none()));
-}
-
-template <bool (*kMatters)(PyObject* owner, PyObject* name, PyObject* value)>
 void watch_attributes(PyTypeObject* type) {
   static const getattrofunc real = type->tp_getattro;
-  type->tp_getattro = [](PyObject* owner, PyObject* name) {
-    PyObject* const found = real(owner, name);
-    if (found == nullptr || running() == nullptr || splitter_is_looking) return found;
+  type->tp_getattro = [](PyObject* cache, PyObject* name) {
+    if (running() == nullptr || splitter_is_looking) return real(cache, name);
     return for_python([&] {
-      auto value = py::reinterpret_steal<py::object>(found);
-      if (kMatters(owner, name, found) && !is_spelt_out())
-        DroppedCaches::of_this_run().note_unspelt_use();
-      return value;
+      const std::string word = text_of(name);
+      if ((word == "cache_info" ||
+           (word == "cache_clear" && !current_run().source.has_word(word))) &&
+          caches_job_function(cache)) {
+        DroppedCaches::of_this_run().note_look_inside();
+      }
+      return py::reinterpret_steal<py::object>(real(cache, name));
     });
   };
 }
@@ -134,30 +107,18 @@ void watch_attributes(PyTypeObject* type) {
 void watch_calls(PyTypeObject* type) {
   static const ternaryfunc real = type->tp_call;
   const ternaryfunc watched = [](PyObject* cache, PyObject* arguments, PyObject* keywords) {
-    const DroppedCaches* const dropped =
-        running() != nullptr ? running()->dropped_caches.get() : nullptr;
-    if (dropped == nullptr || !dropped->has(cache)) return real(cache, arguments, keywords);
+    if (running() == nullptr || current_run().rare_feature) return real(cache, arguments, keywords);
     return for_python([&] {
-      dropped->check_call(cache, arguments, keywords);
+      DroppedCaches& caches = DroppedCaches::of_this_run();
+      caches.check_call(cache, arguments, keywords);
       auto result = py::reinterpret_steal<py::object>(real(cache, arguments, keywords));
-      dropped->check_result(cache, result);
+      caches.check_result(cache, result);
       return result;
     });
   };
   type->tp_call = watched;
   PyObject* const method = PyDict_GetItemString(members_of_type(type), "__call__");
   reinterpret_cast<PyWrapperDescrObject*>(method)->d_wrapped = reinterpret_cast<void*>(watched);
-}
-
-// A function's code and defaults are assigned with this event.
-int watch_functions(const char* event, PyObject* arguments, void* /*state*/) {
-  if (running() == nullptr || std::string_view(event) != "object.__setattr__") return 0;
-  const auto noted = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
-    if (is_job_function(PyTuple_GET_ITEM(arguments, 0)))
-      DroppedCaches::of_this_run().note_unspelt_use();
-    return py::none();
-  }));
-  return noted ? 0 : -1;
 }
 
 }  // namespace
@@ -179,13 +140,23 @@ std::vector<std::pair<py::handle, py::handle>> results_in_cache(py::handle cache
   return results;
 }
 
+// It comes right after that dict, which is the last one but for the cache's own attributes.
+py::handle function_in_cache(py::handle cache) {
+  PyObject* function = nullptr;
+  PyObject* previous = nullptr;
+  all_parts(cache, [&](PyObject* part) {
+    if (previous != nullptr && PyDict_CheckExact(previous)) function = part;
+    previous = part;
+    return true;
+  });
+  return function;
+}
+
 void DroppedCaches::install_watches() {
   auto* const cache =
       reinterpret_cast<PyTypeObject*>(library_object("functools._lru_cache_wrapper").ptr());
   watch_calls(cache);
-  watch_attributes<shows_entries>(cache);
-  watch_attributes<is_table_of_job>(&PyModule_Type);
-  CW_CHECK(PySys_AddAuditHook(watch_functions, nullptr) == 0);
+  watch_attributes(cache);
 }
 
 DroppedCaches& DroppedCaches::of_this_run() {
@@ -194,10 +165,37 @@ DroppedCaches& DroppedCaches::of_this_run() {
   return *caches;
 }
 
+bool DroppedCaches::Origin::still_holds(py::handle cache, Effort effort) {
+  credit += kCreditForEachCall;
+  if (!holds) return false;
+  if (effort == kIfAffordable && credit < footing.steps + kStepsForTheContext)
+    return has_skipped = true;
+  const Footing before = std::exchange(footing, Footing::of(cache));
+  if (effort == kIfAffordable) credit -= footing.steps + kStepsForTheContext;
+  return holds = footing.digest == before.digest && decimal_context == current_decimal_context();
+}
+
+DroppedCaches::Origin* DroppedCaches::origin_of(py::handle cache) {
+  if (const auto found = origins_.find(cache.ptr()); found != origins_.end()) return &found->second;
+  if (origins_.size() == kMostOrigins || steps_ > kMostStepsForOrigins) return nullptr;
+  Origin origin{.holds = false};
+  if (caches_job_function(cache)) {
+    const Footing footing = Footing::of(cache);
+    steps_ += footing.steps;
+    origin = {footing, current_decimal_context(), footing.is_whole, kFirstCredit};
+  }
+  return &(origins_[cache.ptr()] = origin);
+}
+
 bool DroppedCaches::drop(const py::object& cache, const CacheUse& use) {
-  if (has_unspelt_use_ || current_run().banned.contains(kDroppedCaches)) return false;
-  Dropped now = has(cache) ? dropped_.at(cache.ptr())
-                           : Dropped{.cache = cache, .decimal_context = current_decimal_context()};
+  if (has_looked_inside_ || current_run().banned.contains(kDroppedCaches)) return false;
+  Origin* const origin = origin_of(cache);
+  if (use.runs_function && (origin == nullptr || !origin->still_holds(cache, Origin::kAlways))) {
+    if (dropped_.contains(cache.ptr())) give_up_model(kDroppedCaches);
+    return false;
+  }
+  Dropped now = dropped_.contains(cache.ptr()) ? dropped_.at(cache.ptr()) : Dropped{.cache = cache};
+  now.use.runs_function |= use.runs_function;
   now.use.gives_library_objects |= use.gives_library_objects;
   for (const auto [place, numbers] : use.numbers) {
     if (!std::has_single_bit(now.use.numbers[place] |= numbers) && now.use.numbers[place] != 0)
@@ -207,16 +205,21 @@ bool DroppedCaches::drop(const py::object& cache, const CacheUse& use) {
     return is_apart(entry.first, now.use) &&
            (!now.use.gives_library_objects || is_listed_as_fixed(entry.second));
   };
-  if (now.decimal_context != current_decimal_context() ||
-      !std::ranges::all_of(results_in_cache(cache), is_harmless)) {
-    return false;
-  }
+  if (!std::ranges::all_of(results_in_cache(cache), is_harmless)) return false;
   dropped_[cache.ptr()] = std::move(now);
   return true;
 }
 
-void DroppedCaches::check_call(py::handle cache, py::handle arguments, py::handle keywords) const {
-  const Dropped& dropped = dropped_.at(cache.ptr());
+void DroppedCaches::check_call(py::handle cache, py::handle arguments, py::handle keywords) {
+  Origin* const origin = origin_of(cache);
+  const bool holds = origin != nullptr && origin->still_holds(cache, Origin::kIfAffordable);
+  const auto found = dropped_.find(cache.ptr());
+  if (found == dropped_.end() || !found->second.use.runs_function) return;
+  Dropped& dropped = found->second;
+  if (origin->has_skipped && !std::exchange(dropped.owes_check, true)) {
+    current_run().assumptions.watch(kDroppedCaches,
+                                    [=] { return origin->still_holds(cache, Origin::kAlways); });
+  }
   auto key = py::reinterpret_borrow<py::object>(arguments);
   if (keywords && py::len(keywords) > 0) {
     key = key + py::make_tuple(py::none());  // For the mark.
@@ -224,22 +227,23 @@ void DroppedCaches::check_call(py::handle cache, py::handle arguments, py::handl
       key = key + py::make_tuple(name, value);
     }
   }
-  if (!is_apart(key, dropped.use) || dropped.decimal_context != current_decimal_context())
-    give_up_model(kDroppedCaches);
+  if (!holds || !is_apart(key, dropped.use)) give_up_model(kDroppedCaches);
 }
 
 void DroppedCaches::check_result(py::handle cache, py::handle result) const {
+  const auto found = dropped_.find(cache.ptr());
+  if (found == dropped_.end()) return;
   // With the pieces' entries, the call might not have gone as deep.
   if (!result && PyErr_ExceptionMatches(PyExc_RecursionError) != 0) {
     PyErr_Clear();
     give_up_model(kDroppedCaches);
   }
-  if (result && dropped_.at(cache.ptr()).use.gives_library_objects && !is_listed_as_fixed(result))
+  if (result && found->second.use.gives_library_objects && !is_listed_as_fixed(result))
     give_up_model(kDroppedCaches);
 }
 
-void DroppedCaches::note_unspelt_use() {
-  has_unspelt_use_ = true;
+void DroppedCaches::note_look_inside() {
+  has_looked_inside_ = true;
   if (!dropped_.empty()) give_up_model(kDroppedCaches);
 }
 

@@ -37,12 +37,20 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
     const Scoped looking(splitter_is_looking, true);
     return callee.attr("cache_info")().attr("misses").cast<int64_t>() == 0;
   }();
-  const Operand function = Operand::live(callee.attr("__wrapped__"));
+  const Operand function =
+      Operand::live(py::reinterpret_borrow<py::object>(function_in_cache(callee)));
+  // How deep it goes depends on the cache.
+  const auto is_running = [&](const Activation* caller) {
+    return caller->callable.is(function.object);
+  };
+  if (std::ranges::any_of(inlining_, is_running))
+    outdated_ |= assumptions_.cached.insert(callee.ptr()).second;
   if (!is_pure_function(function.object, source_, current_run().arguments))
     throw Unsupported{"the cached function " + name + ", which is not plainly pure", is_first_use};
   if (assumptions_.cached.contains(callee.ptr())) {
     throw Unsupported{"the cached function " + name +
-                          ", whose results may change, or whose arguments may be equal but differ",
+                          ", which is recursive, or whose results may change, or whose arguments "
+                          "may be equal but differ",
                       is_first_use};
   }
   const bool is_lone = arguments.positional.size() == 1 && arguments.names.empty();
@@ -84,6 +92,7 @@ void Lowerer::check_caches() {
   for (const CacheKey& key : cache_keys_) {
     const analysis::Abstract value = survey.registers_of(key.function).at(key.value);
     CacheUse& use = uses[key.cache.ptr()];
+    use.runs_function = true;
     if (key.position == SIZE_MAX) {
       // Every caller gets the same object. Of the library's, pieces change only arrays, and a match
       // equals only itself.
@@ -107,7 +116,10 @@ void Lowerer::check_caches() {
     Kinds open = value.kinds & ~analysis::kHuge;
     if ((value.kinds & analysis::kHuge) != 0) open |= analysis::kInt;
     if (key.is_lone) open &= ~(analysis::kInt | analysis::kStr);
-    const bool is_typed = py::bool_(key.cache.attr("cache_parameters")()["typed"]);
+    const bool is_typed =
+        // `wraps` may have given it another cache's parameters.
+        !py::hasattr(function_in_cache(key.cache), "cache_parameters") &&
+        bool(py::bool_(key.cache.attr("cache_parameters")()["typed"]));
     if (is_typed) open &= analysis::kFloat;
     if (open != 0 || (!is_typed && !value.objects.empty()))
       use.numbers[key.position] |= open & analysis::kNumbers;

@@ -6,6 +6,7 @@
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
 #include "frontend/classes.h"
+#include "frontend/lower/dropped_caches.h"
 #include "frontend/place.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/operators.h"
@@ -228,16 +229,6 @@ bool runs_once(const Node& binding, const Node* owner) {
   return true;
 }
 
-// Null if it is unbound.
-py::object value_of_free_name(py::handle function, const std::string& name, bool is_global) {
-  if (is_global) {
-    const py::object own = Place::in_dict(PyFunction_GET_GLOBALS(function.ptr()), name).get();
-    return own ? own : Place::in_dict(function.attr("__builtins__"), name).get();
-  }
-  const py::object position = function.attr("__code__").attr("co_freevars").attr("index")(name);
-  return Place::in_cell(function.attr("__closure__")[position]).get();
-}
-
 class Purity {
  public:
   Purity(const JobSource& source, const SoleArguments& arguments)
@@ -348,7 +339,8 @@ class Purity {
     if (is_code(value)) {
       const bool is_cached =
           library_name(py::type::handle_of(value)) == "functools._lru_cache_wrapper";
-      return user.kind != Syntax::kAttribute && of(is_cached ? value.attr("__wrapped__") : value);
+      return user.kind != Syntax::kAttribute &&
+             of(is_cached ? function_in_cache(value) : py::handle(value));
     }
     const std::optional<int> depth = depth_of_table(value, extras_);
     if (!depth) return false;
@@ -391,6 +383,15 @@ class Purity {
 };
 
 }  // namespace
+
+py::object value_of_free_name(py::handle function, const std::string& name, bool is_global) {
+  if (is_global) {
+    const py::object own = Place::in_dict(PyFunction_GET_GLOBALS(function.ptr()), name).get();
+    return own ? own : Place::in_dict(function.attr("__builtins__"), name).get();
+  }
+  const py::object position = function.attr("__code__").attr("co_freevars").attr("index")(name);
+  return Place::in_cell(function.attr("__closure__")[position]).get();
+}
 
 bool is_bare_value_class(py::handle type) {
   Names extras;

@@ -10,6 +10,9 @@ namespace chunkwise {
 // Goes by the function's source, and by the live objects that its free names stand for.
 bool is_pure_function(py::handle function, const JobSource& source, const SoleArguments& arguments);
 
+// Null if it is unbound.
+py::object value_of_free_name(py::handle function, const std::string& name, bool is_global);
+
 // Whether it is an enum or a named tuple of the job's, with only its members or fields.
 bool is_bare_value_class(py::handle type);
 
