@@ -776,3 +776,15 @@ def test_a_part_that_either_side_has_changed_is_one_copy(txns, cluster):
     submitted.result()
     part, back = cluster.job(submitted.id, job).result()
     assert part is back.held["a"] and part == [1]
+
+
+@pytest.mark.parametrize("moves_it", [False, True])
+def test_a_loop_sees_the_order_beneath_an_ordered_dict(notebook, moves_it):
+    notebook.run(
+        "PARAMS = {'moved': collections.OrderedDict(a=1, b=2)}\n"
+        + "PARAMS['moved'].move_to_end('a')\n" * (not moves_it)
+        + "def job(rows, moved):\n"
+        + "    moved.move_to_end('a')\n" * moves_it
+        + "    return [list(dict.keys(moved)) for t in rows if t.id == 7]"
+    )
+    notebook.compare()

@@ -580,6 +580,7 @@ class ValueWriter:
         kind = type(value)
         if isinstance(value, collections.OrderedDict) and (order := _order_beneath(value)):
             expression = f"{SUPPORT}.order_beneath({expression}, {order})"
+            self.repeated.add(id(value))  # So it becomes a statement, which the splitter sees.
         if kind.__dictoffset__ and id(own := dict_of(value)) in self._shared:
             if not isinstance(value, types.SimpleNamespace):  # Its dict cannot be replaced.
                 return f"{SUPPORT}.with_dict({expression}, {self.write(own, module)})"

@@ -43,6 +43,13 @@ bool chains_identity(const Node& node) {
   return false;
 }
 
+// `move_to_end` leaves the dict beneath an OrderedDict in its old order, which no pass keeps.
+bool sees_order_of_dict(const Node& node) {
+  return node.kind == Syntax::kAttribute && node.at("value").word("id") == "dict" &&
+         among(node.word("attr"),
+               {"__iter__", "__repr__", "__reversed__", "items", "keys", "popitem", "values"});
+}
+
 // From 3.12 on, every generator has one handler at its end, which turns a StopIteration into an
 // error.
 bool has_own_handler(py::handle code) {
@@ -184,11 +191,16 @@ std::optional<RareFeature> first_rare_feature(const JobSource& source, const Nam
           find_question_with_effect(source, Reads::kAreInferred)) {
     found = {reason_for(question->what, question->line)};
   }
+  // The client sends one that has been reordered through the latter.
+  const bool has_two_orders = source.has_word("move_to_end") || source.has_word("order_beneath");
   for (const auto& unit : source.units()) {
     for (const Node& node : unit->tree->nodes) {
       if (chains_identity(node)) return RareFeature{reason_for("a chained `is`", node.line), true};
       if (node.kind == Syntax::kFunctionDef && node.word("name") == "__del__") {
         found = {reason_for("__del__", node.line)};
+      }
+      if (has_two_orders && sees_order_of_dict(node)) {
+        found = {reason_for("a method of `dict` beside a reordered OrderedDict", node.line)};
       }
     }
   }

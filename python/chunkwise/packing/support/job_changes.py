@@ -58,6 +58,21 @@ def _hides_changes(value: Any) -> bool:
     return kind.__module__ not in ("dataclasses", "logging", "types", "typing", "zoneinfo")
 
 
+def _is_plain_tree(level: list[Any]) -> bool:
+    """Whether `marshal` writes it whole, and no list twice."""
+    met: set[int] = set()
+    while not (kinds := set(map(type, level))) <= SCALARS:
+        if not kinds <= SCALARS | {list, tuple}:
+            return False
+        held = [each for each in level if type(each) not in SCALARS]
+        lists, count = [id(each) for each in held if type(each) is list], len(met)
+        met.update(lists)
+        if len(met) < count + len(lists):
+            return False
+        level = [*itertools.chain.from_iterable(held)]
+    return True
+
+
 class _Marker(Description):
     def mark(self, value: Any) -> _Mark:
         self._seen, self._unnumbered = {}, []
@@ -85,10 +100,7 @@ class _Marker(Description):
         return super()._text(value, numbered)
 
     def _items(self, values: list[Any], numbered: bool) -> str:
-        kinds = set(map(type, values))
-        if kinds <= {list, tuple}:
-            kinds = set(map(type, itertools.chain.from_iterable(values)))
-        if kinds <= SCALARS:
+        if _is_plain_tree(values):
             return hashlib.blake2b(marshal.dumps(values, 2), digest_size=16).hexdigest()
         return super()._items(values, numbered)
 
@@ -247,7 +259,7 @@ class JobChanges:
             yield name, mark if self._verdicts[id(mark.value)] else None
 
     def _is_like(self, value: Any, mark: _Mark) -> bool:
-        with contextlib.suppress(RecursionError, TypeError):
+        with contextlib.suppress(RecursionError, TypeError, ValueError):
             return _size_of(value) == mark.size and self._marker.mark(value).text == mark.text
         return False
 
