@@ -201,6 +201,13 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-1941: DuckDB read amounts ten times off, and mixed snapshots](wrong-1941-duckdb-misread-a-table.md)
 - [wrong-1900: A saved ranking is not sorted](wrong-1900-a-saved-ranking-is-not-sorted.md)
 - [wrong-1944: `save` puts named fields into each other's columns](wrong-1944-save-swaps-named-fields.md)
+- [wrong-1942: Returned functions and classes lost the job's state](wrong-1942-returned-functions-lost-the-jobs-state.md)
+- [wrong-1943: Exceptions, JSON and packages' objects lost their parts](wrong-1943-results-lost-their-parts.md)
+- [wrong-1944: `to_pandas` rounded NumPy's whole numbers, and dropped labels](wrong-1944-frames-of-results-rounded-ids.md)
+- [wrong-1946: Log records were dropped or changed in silence](wrong-1946-log-records-were-dropped-or-changed.md)
+- [wrong-2120: A job's JSON gave bytes as hex](wrong-2120-json-gave-bytes-as-hex.md)
+- [wrong-2122: A returned `StringIO` became `[]`](wrong-2122-a-returned-buffer-was-empty.md)
+- [wrong-2128: Frames lost an outer index, and nested nanoseconds](wrong-2128-frames-lost-labels-and-nanoseconds.md)
 
 ## Input was read on a guess
 
@@ -270,6 +277,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-1481: A restore accepts a mistyped owner](promise-1481-a-mistyped-owner.md)
 - [loss-1927: A load into a table that exists dropped its own rows](loss-1927-a-load-dropped-its-own-rows.md)
 - [loss-1929: `set_retention("ts", 90)` kept 90 seconds](loss-1929-retention-without-a-unit.md)
+- [wrong-1945: A total under another word doubled a sum, and `12.500` was a fraction](wrong-1945-totals-under-any-word.md)
+- [wrong-2129: Three forms of text loaded wrongly, though their siblings stopped the load](wrong-2129-three-guesses-in-text.md)
+- [hole-2130: A mistyped `--ignore` loaded the column](hole-2130-a-mistyped-ignore-loaded-the-column.md)
 
 ## What might be the last copy was removed, or went unchecked
 
@@ -368,6 +378,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-810: A stranger's tag took the place of a lease](promise-810-a-strangers-tag.md)
 - [promise-811: An append at a young tag was refused, where one at an old tag was made](promise-811-an-append-at-a-young-tag.md)
 - [promise-2123: A `Table` refused a column that another client had added](promise-2123-a-column-that-another-client-added.md)
+- [loss-2127: An old `Table` loaded text files into a new table with another key](loss-2127-an-old-table-loaded-files-under-another-key.md)
 
 ## A stream went on without being sure
 
@@ -593,6 +604,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - hole-2125: [A page of JSON passed the node's memory](hole-2125-a-json-page-passed-the-nodes-memory.md)
 - [hang-2140: A restore that did not fit stopped all writes for half an hour](hang-2140-a-failed-restore-kept-the-disks-full.md)
 - [hang-2143: A restore of thousands of tables toppled the log's leader](hang-2143-a-large-draft-toppled-the-leader.md)
+- [hang-1947: The client spun on SciPy's arrays, and was quadratic in closures](hang-1947-the-client-spun-or-was-quadratic.md)
+- [hang-2124: A load of many text files was quadratic, and kept a sample of each](hang-2124-many-text-files-were-quadratic.md)
+- [promise-2126: An export took 1.4 GB if records shared a long text](promise-2126-an-export-expanded-a-whole-page.md)
 
 ## A message named the wrong cause
 
@@ -784,6 +798,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-609: Arrow's threads crashed or hung a job](hang-609-arrows-threads.md)
 - [promise-608: An unseeded Crammer-Singer fit was answered](promise-608-an-unseeded-crammer-singer-fit.md)
 - [wrong-791: A writer that Python 3.13 rejects was answered](wrong-791-space-as-a-mark-of-csv.md)
+- [promise-1948: Sound jobs were refused by the client](promise-1948-sound-jobs-were-refused.md)
 
 ## A stand-in or a model did not act as the real thing
 
