@@ -143,6 +143,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [One table of operations](table-of-operations.md)
 - [Rounds that need not be](fewer-rounds.md)
 - [Why unseen jobs had long plans](plans-of-unseen-jobs.md)
+- [A budget for planning, and what a slip costs](planning-budget.md)
 
 ## The splitter: large collections
 
@@ -236,6 +237,7 @@ how things stood when it was written; the [docs](../docs/internals/architecture.
 - [Comparing with a fresh library](a-fresh-library.md)
 - [Reading every rewrite for what it takes for granted](audit-of-rewrites.md)
 - [What the lowering permits, and on what ground](permissions-of-the-lowering.md)
+- [Inference takes an unknown step for anything](unknown-steps-in-inference.md)
 
 ## Checking
 

@@ -101,6 +101,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-1909: A client outside UTC gets other days than its local run](wrong-1909-local-time-is-not-the-clients.md)
 - wrong-2160: [More short cuts of the lowering had no ground](wrong-2160-more-permissions-of-the-lowering.md)
 - wrong-2161: [An array of totals was read too late](wrong-2161-an-array-of-totals-was-read-late.md)
+- [wrong-1907: An ignored lookup of an unhashable object did not raise](wrong-1907-an-ignored-lookup-of-an-object.md)
+- [wrong-1913: An engine went on after an allocation had failed in it](wrong-1913-an-engine-went-on-after-a-failed-allocation.md)
+- [wrong-1914: A constant was folded to poison](wrong-1914-a-constant-was-folded-to-poison.md)
+- [wrong-2211: An ignored comparison with a signalling NaN did not raise](wrong-2211-an-ignored-comparison-with-a-signalling-nan.md)
 
 ## A name or value changed as it travelled
 
@@ -607,6 +611,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1947: The client spun on SciPy's arrays, and was quadratic in closures](hang-1947-the-client-spun-or-was-quadratic.md)
 - [hang-2124: A load of many text files was quadratic, and kept a sample of each](hang-2124-many-text-files-were-quadratic.md)
 - [promise-2126: An export took 1.4 GB if records shared a long text](promise-2126-an-export-expanded-a-whole-page.md)
+- [hang-1912: Planning had no end](hang-1912-planning-had-no-end.md)
 
 ## A message named the wrong cause
 
@@ -799,6 +804,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-608: An unseeded Crammer-Singer fit was answered](promise-608-an-unseeded-crammer-singer-fit.md)
 - [wrong-791: A writer that Python 3.13 rejects was answered](wrong-791-space-as-a-mark-of-csv.md)
 - [promise-1948: Sound jobs were refused by the client](promise-1948-sound-jobs-were-refused.md)
+- [hang-1980: A Kafka client that failed to start freed blocks twice](hang-1980-a-failed-kafka-start-freed-twice.md)
+- [hang-2210: A hash table that had failed to grow freed a wild pointer](hang-2210-a-hash-table-that-failed-to-grow.md)
 
 ## A stand-in or a model did not act as the real thing
 
