@@ -94,7 +94,7 @@ TEST(Driver, JsonTakesWhatItCanOfOtherTypes) {
   EXPECT_EQ(run("import datetime, decimal\ndef job(rows): return {(1, 2): {3}, 4: "
                 "[decimal.Decimal('1.50'), datetime.date(2026, 1, 2), b'\\x01']}")
                 .value,
-            R"j({"(1, 2)": [3], "4": ["1.50", "2026-01-02", "01"]})j");
+            R"j({"(1, 2)": [3], "4": ["1.50", "2026-01-02", "AQ=="]})j");
   EXPECT_THAT(run("def job(rows):\n  a = []\n  a.append(a)\n  return a").failure->message,
               HasSubstr("holds itself"));
 }
