@@ -41,7 +41,7 @@ An update of a lost record cannot be kept, as the rest of the record is unknown.
 
 Keeping deletes costs their room, so it needs an end. A clock would be a guess at how long a restore takes. A purge must erase deleted keys anyway, so it is the end, and `refill` then refuses and says why.
 
-Two changes leave no trace of a record that is not there: a delete by prefix, and a save that replaces the table. The log takes their keys out of the unfilled set. An update that met no record is resolved before the look, so it does not count as a change.
+A record that expires [leaves a delete too](bugs/wrong-2252-refill-undid-a-write-that-had-expired.md). Two changes leave no trace of a record that is not there: a delete by prefix, and a save that replaces the table. The log takes their keys out of the unfilled set. An update that met no record is resolved before the look, so it does not count as a change.
 That means asking for changed keys with all their columns. Pages of them had only the key's, and joining those of two ranges crashed the node. One range hid that, and the runbooks' test showed it in three runs of four.
 
 ## Rebuilding replicas from segments alone

@@ -158,6 +158,13 @@ void refill(const Target& target, const TableOptions& options) {
   const Json ack = parse_json(response.body);
   fmt::print("put {} records of {} back into {} at snapshot {}\n", text_of(ack["records"]),
              options.source, options.name, text_of(ack["snapshot"]));
+  if (ack["passed_over"].empty()) return;
+  throw Error(
+      ErrorCode::kInvalidInput,
+      "the keys {} were given up too, and it is no longer known which were deleted since, so "
+      "they were passed over. Unless you have refilled them before, keep {}: stop the "
+      "writers, and append the records that are missing",
+      fmt::join(ack["passed_over"].get<std::vector<std::string>>(), " and "), options.source);
 }
 
 std::string ReadChoice::parameters() const {

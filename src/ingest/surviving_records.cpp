@@ -116,7 +116,9 @@ Survivors surviving_records(const TableInfo& table, std::span<const DeliveredWri
     }
   }
   absl::erase_if(records, [&](const auto& each) {
-    return each.second.has_expired(table.expiries, kLastEpoch);
+    const bool has_expired = each.second.has_expired(table.expiries, kLastEpoch);
+    if (has_expired) deletes.insert(each);
+    return has_expired;
   });
   absl::erase_if(deletes, [&](const auto& each) {
     return each.second.written() <= table.last_purge.snapshot;

@@ -30,13 +30,16 @@ class VersionFilter {
     if (!admit(version.key, version.epoch)) return;
     bool is_delete = version.is_delete;
     bool may_expire = false;
+    bool is_key_expiry = false;  // Then it takes a backup's record of that key too.
     for (const Expiry& expiry : rules_.expiries) {
       if (!expiry.matches(version.batch.columns[expiry.column], version.row)) continue;
       may_expire = true;
+      is_key_expiry |= std::ranges::count(rules_.schema.key, expiry.column) > 0;
       is_delete |= version.epoch <= expiry.last_write() && expiry.epoch <= rules_.horizon &&
                    !has_tag_in(rules_.tags, version.epoch, expiry.epoch);
     }
-    const bool is_remembered = version.is_delete && !rules_.unfilled.empty() &&
+    const bool is_remembered = (version.is_delete || (is_delete && !is_key_expiry)) &&
+                               !rules_.unfilled.empty() &&
                                rules_.unfilled.contains(Key{Bytes(version.key)});
     if (is_delete && !is_remembered && rules_.bottom && version.epoch <= rules_.horizon) {
       owed_delete_ = version.epoch;

@@ -342,7 +342,7 @@ TEST(SurvivingRecords, AreWhatPutsUpdatesDeletesAndExpiriesLeave) {
 
   const auto [batches, counts] = surviving_records(table, writes);
   ASSERT_EQ(batches.size(), 2U);
-  EXPECT_EQ(std::tuple(counts.records, counts.deletes, counts.updates), std::tuple(4U, 1U, 1U));
+  EXPECT_EQ(std::tuple(counts.records, counts.deletes, counts.updates), std::tuple(4U, 3U, 1U));
   EXPECT_TRUE(batches[1].batch->is_delete(0));
   table.last_purge = {Epoch{3}, Epoch{2}};
   EXPECT_EQ(surviving_records(table, writes).batches.size(), 1U);

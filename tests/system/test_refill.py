@@ -1,6 +1,7 @@
 """Putting a backup's records back into keys that were given up undoes nothing that came since."""
 
 import contextlib
+import datetime
 import os
 import shutil
 import threading
@@ -146,6 +147,37 @@ def test_a_table_that_does_not_fit_is_refused(emptied):
     for source, why in ("texts", "'value'"), ("turned", "keys differ"), ("t", "another name"):
         assert why in refill(cluster, source, check=False).stderr
     assert len(table) == 0
+
+
+def test_a_write_that_has_expired_is_not_undone(emptied):
+    cluster, table = emptied
+    table.add_column("closed", "timestamp")
+    now = datetime.datetime.now(datetime.timezone.utc)
+    table.write([record((1, 0), 0) | {"closed": now}])
+    table.set_retention("closed", datetime.timedelta(seconds=5))
+    wait_until(lambda: len(table) == 0, 120)
+    for _ in range(30):  # So that its file is merged.
+        table.write([record((0, -serial), 1) for serial in range(1, 100)])
+        time.sleep(0.15)
+    refill(cluster)
+    assert table.get((1, 0)) is None and table.get((1, 1))
+
+
+def test_keys_that_can_no_longer_be_refilled_are_named(emptied):
+    cluster, table = emptied
+    segments = Path(cluster.nodes[0]["dir"]) / "segments"
+    table.write([record((0, 0), 0)])  # Only its range then has a file to lose.
+    table.purge()
+    cluster.command("down")
+    shutil.rmtree(segments)
+    cluster.up()
+    wait_until(lambda: any(" of t," in each for each in cluster.status()["ranges_lost"]))
+    cluster.command("give-up-ranges", "t", "--accept-loss")
+    cluster.connect().create_table("source", COLUMNS, ["account", "serial"]).write(
+        [record((1, 0), 1), record((99, 0), 1)]
+    )
+    assert "to the end were given up too" in refill(cluster, "source", check=False).stderr
+    assert contents(table) == {(1, 0): 1}
 
 
 def destroy_files_of_running_node(start_cluster, place):

@@ -89,6 +89,24 @@ std::set<NodeId> nodes_at(const Layout& layout, const std::vector<std::string>& 
   return nodes;
 }
 
+// The given-up keys whose deletes are no longer known.
+Json describe_forgotten(const Layout& layout, const std::string& name) {
+  const TableInfo* const table = layout.table_named(name);
+  if (table == nullptr) return Json::array();
+  KeySet keys;
+  for (const Emptying& emptying : layout.emptyings()) {
+    if (emptying.table != table->id) continue;
+    std::vector<KeyInterval> all = keys.intervals();
+    std::ranges::copy(emptying.keys.intervals(), std::back_inserter(all));
+    keys = KeySet(std::move(all));
+    if (emptying.unfilled.empty()) continue;
+    for (const KeyInterval& interval : emptying.keys.intervals()) {
+      keys = keys.subtract(interval);
+    }
+  }
+  return describe_keys(layout, table->id, keys);
+}
+
 uint64_t as_note(const SalvageCounts& counts) {
   const auto capped = [](uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); };
   return capped(counts.outdated + counts.updates) << 32 | capped(counts.records);
@@ -186,8 +204,10 @@ Task<HttpResponse> refill(ApiCall& call) {
                             std::move(target), std::move(source));
         co_return co_await refill.run(change);
       });
-  co_return co_await call.acknowledge(as_task([&]() -> Task<Epoch> { co_return outcome.epoch; }),
-                                      {{"records", outcome.note}});
+  co_return co_await call.acknowledge(
+      as_task([&]() -> Task<Epoch> { co_return outcome.epoch; }),
+      {{"records", outcome.note},
+       {"passed_over", describe_forgotten(context.store.view().layout(), call.subject)}});
 }
 
 }  // namespace chunkwise::routes
