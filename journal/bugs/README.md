@@ -418,6 +418,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-1011: A stream missed deletes in gaps that it judged on trust](loss-1011-gaps-judged-on-trust.md)
 - [loss-1926: A stream skipped records after a tag was restored, and stopped checking topic ids](loss-1926-checks-that-a-stream-left-out.md)
 - [loss-1930: Tombstones with framed keys deleted nothing](loss-1930-tombstones-with-framed-keys.md)
+- [loss-2287: A stream that is added again forgets that Kafka's keys are not the table's](loss-2287-a-new-stream-forgets-kafkas-keys.md)
 
 ## A job's copies did not learn what became of it
 
@@ -509,6 +510,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-1963: A node that missed a rotation took the ended token](hole-1963-an-ended-secret-still-worked.md)
 - [hole-1964: A kept result outlived the right to its table](hole-1964-a-result-outlived-the-right.md)
 - [promise-1966: Valid users were denied](promise-1966-valid-users-were-denied.md)
+- [hole-2280: Purging a namesake emptied the audit's parameters](hole-2280-a-namesake-emptied-the-audit.md)
+- [hole-2284: A node that missed a purge keeps its audit if the table is dropped](hole-2284-a-missed-purge-of-a-dropped-table.md)
 
 ## Something had no bound, or one that all users shared
 

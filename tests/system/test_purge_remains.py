@@ -1,5 +1,6 @@
 """An erased key outside the records: as a job's parameter, or as a range's former bound."""
 
+import pytest
 from local_cluster import wait_until
 from test_erasing import files_with
 from test_purge_faults import QUICK, ask
@@ -60,6 +61,32 @@ def test_purging_one_table_does_not_hide_what_was_asked_of_another(start_cluster
     assert all(CARD in event.parameters for event in jobs(db)) and jobs(db)
     assert "parameters" in ask(cluster, "GET", "scratch/purge")["remains"]["audit"]
     cards.purge()
+    assert not files_with(cluster.folder, CARD)
+
+
+def test_purging_a_namesake_does_not_hide_what_was_asked_of_a_dropped_table(start_cluster):
+    cluster = start_cluster(1, **QUICK)
+    db = cluster.connect()
+    make_cards(db).run(LOOK_UP, card=CARD)
+    db.drop_table("cards")
+    make_cards(db).purge()
+    assert jobs(db) and all(CARD in event.parameters for event in jobs(db))
+    assert "parameters" in ask(cluster, "GET", "cards/purge")["remains"]["audit"]
+
+
+@pytest.mark.known_issue("hole-2284", raises=AssertionError)
+def test_a_node_that_missed_the_purge_of_a_dropped_table_catches_up(start_cluster):
+    cluster = start_cluster(3, **QUICK)
+    db = cluster.connect()
+    cards, later = make_cards(db), make_cards(db, "later")
+    cards.run(LOOK_UP, card=CARD)
+    wait_until(lambda: sum("audit" in p.parts for p in files_with(cluster.folder, CARD)) == 3)
+    cluster.kill(2)
+    cards.purge()
+    db.drop_table("cards")
+    cluster.up()
+    later.purge()
+    wait_until(lambda: (s := ask(cluster, "GET", "later/purge")).get("done") and not s["away"])
     assert not files_with(cluster.folder, CARD)
 
 

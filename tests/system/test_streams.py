@@ -168,6 +168,18 @@ def test_a_tombstone_stops_where_kafkas_keys_are_not_the_tables(
     assert stream.numbers() == []
 
 
+@pytest.mark.known_issue("loss-2287", raises=AssertionError)
+def test_a_tombstone_stops_a_stream_that_was_added_again(stream, table, mock):
+    stream.table, brokers = table({"n": "str"}, "n"), mock(1)
+    brokers.send(0, {"n": "ann"}, key=b"Struct{n=ann}")
+    stream.add(brokers)
+    stream.reach(1)
+    stream.command("remove")
+    stream.add(brokers, "--from=0:1")
+    brokers.send(0, None, key=b"Struct{n=ann}")
+    assert "offset 1" in str(stream.stop_before(2))
+
+
 def test_a_framed_key_is_no_bare_text(stream, table, mock):
     stream.table, brokers = table({"n": "str"}, "n"), mock(1)
     stream.table.write(records("ann"))

@@ -9,7 +9,8 @@ AuditPurge::AuditPurge(const Layout& layout) {
   if (layout.protocol() < kProtocolOf07) return;
   epoch_ = layout.last_purge();
   for (const auto& [id, table] : layout.tables()) {
-    if (table.last_purge.epoch && !table.draft) tables_[table.name] = table.last_purge.epoch;
+    if (table.last_purge.epoch && !table.draft)
+      tables_[table.name] = {table.created, table.last_purge.epoch};
   }
 }
 
@@ -27,10 +28,14 @@ std::optional<std::string> AuditPurge::apply(std::string_view line, Remains* rem
     read.insert(table.get<std::string>());
   }
   const auto is_purged = [&](const std::string& table) {
-    return tables_.contains(table) && ran < tables_.at(table);
+    return tables_.contains(table) && ran < tables_.at(table).purged;
+  };
+  // Anybody can make a table under the name of one that was dropped.
+  const auto is_covered = [&](const std::string& table) {
+    return is_purged(table) && ran >= tables_.at(table).created;
   };
   const bool has_parameters = event["parameters"] != "" && event["parameters"] != "{}";
-  const bool loses_them = has_parameters && std::ranges::all_of(read, is_purged);
+  const bool loses_them = has_parameters && std::ranges::all_of(read, is_covered);
   for (const std::string& table : read) {
     if (remains == nullptr || !is_purged(table)) continue;
     (*remains)[table].insert("sources");

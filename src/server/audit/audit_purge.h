@@ -23,8 +23,13 @@ class AuditPurge {
   std::optional<std::string> apply(std::string_view line, Remains* remains = nullptr) const;
 
  private:
+  struct Span {
+    Epoch created;
+    Epoch purged;
+  };
+
   Epoch epoch_;
-  std::map<std::string, Epoch> tables_;
+  std::map<std::string, Span> tables_;
 };
 
 }  // namespace chunkwise
