@@ -18,6 +18,7 @@
 | premise | how it is watched |
 |---|---|
 | a `Counter`'s methods stay | its class's version, which also shows a patch that was undone |
+| `heapq`, and any other library module that the proof took a function from, keeps its names | the version of its dict. The first fix [lacked this](wrong-2264-a-patch-through-a-modules-dict.md) |
 | a function that the proof looked into stays | the audit event of a change to its code or defaults |
 | no class has an operator, a length or a question that the source does not show | a walk over the living classes, at the end and before lines are sent. Only jobs with operators on collections, classes in loops or a loop in the driver owe it |
 | nothing pickles shared texts | wires on `pickle` and `marshal` |

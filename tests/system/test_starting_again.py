@@ -43,16 +43,31 @@ def test_a_change_to_the_library_is_made_once(table, before, after):
     assert repr(answer) == in_a_new_python(text)
 
 
-def test_a_counter_that_is_patched_for_a_moment_has_all_its_entries(db, table):
-    source = """
+@pytest.mark.parametrize(
+    "real, patch, answer",
+    [
+        ("Counter.most_common", "put(Counter, 'most_common', {})", "counts.most_common(3)"),
+        ("heapq.nlargest", "heapq.__dict__['nlargest'] = {}", "counts.most_common(3)"),
+        (
+            "heapq.nlargest",
+            "vars(heapq)['nlargest'] = {}",
+            "heapq.nlargest(3, counts.items(), key=lambda entry: entry[1])",
+        ),
+    ],
+)
+def test_a_counter_that_is_patched_for_a_moment_has_all_its_entries(table, real, patch, answer):
+    source = f"""
+import heapq
 from collections import Counter
+def size(first, second, key=None):
+    return len(second if key else first)
 def f(rows):
-    put, real, counts = setattr, Counter.most_common, Counter()
+    put, real, counts = setattr, {real}, Counter()
     for row in rows:
         counts[row.id % 500 % (row.id % 97 + 1)] += 1
-    put(Counter, "most_common", lambda counts, n: len(counts))
-    answer = counts.most_common(3)
-    put(Counter, "most_common", real)
+    {patch.format("size")}
+    answer = {answer}
+    {patch.format("real")}
     return answer
 """
     rows = table({"id": "int"}, "id", [{"id": n} for n in range(5000)])

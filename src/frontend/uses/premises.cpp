@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cpython/internals.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -20,6 +21,13 @@ struct SameMethods {
 
   py::object type;
   unsigned version = 0;
+};
+
+struct SameNames {
+  bool operator()() const { return version == version_of_dict(names); }
+
+  py::object names;
+  uint64_t version = 0;
 };
 
 // A change is noticed as it is made.
@@ -112,6 +120,17 @@ void assume_same_function(py::handle function) {
     return;
   current_run().assumptions.watch(kProofs,
                                   SameFunction{py::reinterpret_borrow<py::object>(function)});
+}
+
+void assume_same_names(py::handle module) {
+  if (!module || !PyModule_Check(module.ptr())) return;
+  const auto names = py::reinterpret_borrow<py::object>(PyModule_GetDict(module.ptr()));
+  // The job's own modules have variables, and a tripwire.
+  PyObject* const builtins = PyDict_GetItemString(names.ptr(), "__builtins__");
+  if ((builtins != nullptr && is_job_builtins(builtins)) ||
+      is_watched<SameNames>([&](auto* each) { return each->names.is(names); }))
+    return;
+  current_run().assumptions.watch(kProofs, SameNames{names, version_of_dict(names)});
 }
 
 void assume_spelt_operators() {

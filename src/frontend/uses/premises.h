@@ -10,9 +10,10 @@ namespace chunkwise {
 // The name under which what proof.h concludes is banned.
 inline constexpr const char* kProofs = "<proofs>";
 
-// These three are for proof.h. This one is false if the class cannot be watched.
+// These four are for proof.h. This one is false if the class cannot be watched.
 [[nodiscard]] bool assume_same_methods(pybind11::handle type);
 void assume_same_function(pybind11::handle function);
+void assume_same_names(pybind11::handle module);
 // No class has one of the job's functions for an operator, a length or a truth, under a name that
 // the source does not spell.
 void assume_spelt_operators();

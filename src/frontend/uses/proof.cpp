@@ -135,13 +135,20 @@ class Proof {
     if (type && PyType_HasFeature(Py_TYPE(subject_.object.ptr()), Py_TPFLAGS_HEAPTYPE)) {
       if (!assume_same_methods(type)) return false;
       assume_same_function(py::getattr(type, "most_common", py::none()));
+      // That method calls what these have.
+      for (const char* name : {"collections", "heapq"}) {
+        assume_same_names(PyDict_GetItemString(PyImport_GetModuleDict(), name));
+      }
     }
     std::ranges::for_each(functions_, assume_same_function);
+    std::ranges::for_each(modules_, assume_same_names);
     if (trusts_spelling_) assume_spelt_operators();
     return true;
   }
 
   std::string function_of(const Node& call) {
+    if (call.at("func").kind == Syntax::kAttribute)
+      modules_.push_back(call_->names.value_of(call.at("func").at("value")));
     functions_.push_back(call_->names.value_of(call.at("func")));
     return call_->names.library_name_of(call.at("func"));
   }
@@ -420,6 +427,7 @@ class Proof {
   const Subject& subject_;
   const JobSource& source_;
   std::vector<py::object> functions_;  // Those that it has looked into, or knows.
+  std::vector<py::object> modules_;    // What it has taken them from.
   bool trusts_spelling_ = false;       // Of the job's special methods.
   const Call* call_ = nullptr;
   bool order_ = false;
