@@ -162,14 +162,18 @@ def _is_exact_in_duckdb(kind: Any) -> bool:
 
 def _from_duckdb(relation: Any) -> tuple[Any, list[str]]:
     """A new relation, since the stream of one that was fetched from goes on where that stopped."""
-    chosen, wide = [], []
-    for place, (name, kind) in enumerate(zip(relation.columns, relation.types), 1):
-        if relation.columns.count(name) > 1:
+    folded = [name.lower() for name in relation.columns]
+    for name in relation.columns:
+        if folded.count(name.lower()) > 1:  # DuckDB would rename one.
             raise InvalidInput(f"column {name!r} appears twice")
+    # Only now are its columns those of today's tables, and a join's key is among them once.
+    relation = relation.project("*")
+    chosen, wide = [], []
+    for name, kind in zip(relation.columns, relation.types):
         if kind.id in _WIDE:
             wide.append(name)
         elif not _is_exact_in_duckdb(kind):
             raise _inexact(name, kind, "DuckDB")
-        quoted = name.replace('"', '""')
-        chosen.append(f'#{place}{"::varchar" * (kind.id in _WIDE)} as "{quoted}"')
+        quoted = '"' + name.replace('"', '""') + '"'
+        chosen.append(f"{quoted}{'::varchar' * (kind.id in _WIDE)} as {quoted}")
     return relation.project(", ".join(chosen)), wide

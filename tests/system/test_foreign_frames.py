@@ -155,6 +155,24 @@ def test_a_relation_that_was_fetched_from_loads_whole(db):
     assert len(db.load(next(_names), relation, "id")) == 5000
 
 
+@pytest.mark.parametrize("how", ["inner", "left", "right", "outer"])
+def test_a_join_keeps_its_columns_apart(db, how):
+    sql = duckdb.connect()
+    one = sql.sql("select 1 as id, 10 as amount").set_alias("one")
+    other = sql.sql("select 1 as id, 700::hugeint as credit, 5 as fee").set_alias("other")
+    for joined in one.join(other, "id", how), one.join(other, "id", how).order("id").limit(5):
+        got = db.load(next(_names), joined, "id").get(1)
+        assert got == {"id": 1, "amount": 10, "credit": 700, "fee": 5}
+
+
+def test_a_relation_has_the_columns_that_its_table_has_now(db):
+    sql = duckdb.connect()
+    sql.execute("create table s as select 1 as id, 2 as a, 3 as b")
+    relation = sql.table("s")
+    sql.execute("create or replace table s as select 1 as id, 3 as b, 2 as a, 4 as c")
+    assert db.load(next(_names), relation, "id").get(1) == {"id": 1, "a": 2, "b": 3, "c": 4}
+
+
 def test_a_relation_is_computed_once(db):
     sql = duckdb.connect()
     sql.execute("create sequence ids")
