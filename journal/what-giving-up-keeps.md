@@ -24,7 +24,7 @@ One holder is enough, as each has taken every write since the last copy died. Th
 | keep a damaged replica's layers in place, above an emptying | a replica's epoch would no longer say which side of the emptying it is on |
 | **read them, and commit the records with the emptying** | chosen. The mechanism was there. It is bounded by one message and by 1/16 of a node's memory, and past that it asks for `--discard-older` |
 
-A lost chunk's keys are known only by their bounds, so it drops every earlier record within them. The chunk was stored on living disks, so those records are from before a loss. Only a second loss can make one of them a write from after the first, and the command counts them.
+A lost chunk's keys are known only by their bounds, so it drops every earlier record within them, [and every delete](bugs/loss-2250-an-outdated-delete-was-kept.md). The chunk was stored on living disks, so those records are from before a loss. Only a second loss can make one of them a write from after the first, and the command counts them.
 A lost load is different, as it may commit after the loss. 0.6 kept what was written between its staging and its commit, which can be stale, and dropping that can take a later write. Nothing can tell, so the command stops and asks.
 
 An update of a lost record cannot be kept, as the rest of the record is unknown. It is counted.

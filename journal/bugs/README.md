@@ -325,6 +325,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-1920: Giving up a range brought deleted records back, and took later writes](loss-1920-giving-up-brought-records-back.md)
 - [loss-1921: The runbook for lost ranges undid newer writes and deletes](loss-1921-the-runbook-undid-newer-writes.md)
 - [loss-2180: An update of a record whose copies are all destroyed is acknowledged, and lost](loss-2180-an-update-of-a-destroyed-record.md)
+- [loss-2250: Giving up kept a delete that a lost load had undone](loss-2250-an-outdated-delete-was-kept.md)
+- [loss-2251: `refill` left out records by a retention rule that had ended](loss-2251-refill-went-by-a-rule-that-had-ended.md)
+- [loss-2255: Giving up did not read damaged replicas until an upgrade was finished](loss-2255-remains-were-not-read-during-an-upgrade.md)
 - [wrong-2252: `refill` undid a write whose record had since expired](wrong-2252-refill-undid-a-write-that-had-expired.md)
 - [promise-2253: `refill` did a part, and said nothing of the rest](promise-2253-refill-did-a-part-in-silence.md)
 - [promise-2142: One unreadable sector stopped every later backup](promise-2142-an-unreadable-file-stopped-all-backups.md)

@@ -60,7 +60,8 @@ void print_kept(const Json& kept) {
              text_of(kept["records"]));
   if (kept["left_out"] == 0) return;
   fmt::print(
-      "Left out {} more: a later write that is lost may have changed them, or they are updates of "
+      "Left out {} records or deletes: a later write that is lost may have changed them, or they "
+      "are updates of "
       "lost records.\n",
       text_of(kept["left_out"]));
 }

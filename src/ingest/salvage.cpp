@@ -185,9 +185,10 @@ class Salvage::Search {
     co_await add(std::move(most), &wanted);
   }
 
+  // The call only reads, so it goes by the holder's build and need not wait for an upgrade's end.
   Task<std::vector<Remains>> ask(NodeId holder, KeySet keys, Epoch at_least, ChunkRef part) {
     const NodeInfo* node = node_.view.layout().node(holder);
-    if (node == nullptr || command_.gone.contains(holder) || protocol_in_force() < kProtocolOf07 ||
+    if (node == nullptr || command_.gone.contains(holder) || node->protocol < kProtocolOf07 ||
         (accepted_.gone.contains(holder) && node_.view.is_suspect(holder))) {
       co_return {};
     }
@@ -272,11 +273,12 @@ Task<Salvaged> Salvage::complete(GiveUpRanges command, LossAccepted accepted, Ti
         return std::pair(divide_into_chunks(std::move(left.batches)), left.counts);
       });
   if (counts.beside_load > 0 && !accepted.discard_older) {
-    throw Error(ErrorCode::kInvalidInput,
-                "{} records were written to the lost keys just before a load committed, perhaps "
-                "after the loss. That load is lost, and may have replaced them. To go on without "
-                "them, add --discard-older",
-                counts.beside_load);
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "{} records or deletes were written to the lost keys just before a load committed, perhaps "
+        "after the loss. That load is lost, and may have replaced them. To go on without "
+        "them, add --discard-older",
+        counts.beside_load);
   }
   for (ChunkBatches& batches : chunks) {
     StoredChunk stored = co_await node_.intake.store_again(ChunkKind::kBatches, std::move(batches));

@@ -97,7 +97,9 @@ Survivors surviving_records(const TableInfo& table, std::span<const DeliveredWri
   Records deletes;
   for (const DeliveredWrite& write : writes) {
     if (const auto* lost = std::get_if<CommittedChunk>(&write.content)) {
-      drop_outdated(records, *lost, lost->info.bounds.at(table.id), left.counts);
+      for (Records* each : {&records, &deletes}) {
+        drop_outdated(*each, *lost, lost->info.bounds.at(table.id), left.counts);
+      }
       continue;
     }
     const WriteBatch& batch = *std::get<TableBatch>(write.content).batch;

@@ -24,6 +24,15 @@ KeyInterval hull_of(const KeySet& keys) {
   return keys.intervals().front().hull(keys.intervals().back());
 }
 
+KeySet emptied_since(const Layout& layout, TableId table, Epoch epoch) {
+  std::vector<KeyInterval> keys;
+  for (const Emptying& emptying : layout.emptyings()) {
+    if (emptying.table == table && emptying.epoch >= epoch)
+      std::ranges::copy(emptying.keys.intervals(), std::back_inserter(keys));
+  }
+  return KeySet(std::move(keys));
+}
+
 void require_fit(const TableInfo& source, const TableInfo& target) {
   const auto refuse = [&](std::string why) {
     throw Error(ErrorCode::kInvalidInput, "{} cannot be refilled from {}: {}", target.name,
@@ -148,12 +157,16 @@ Task<RecordBatch> Refill::without_touched(RecordBatch records, KeySet keys) {
   const ColumnBatch rows = records.view(schema);
   std::vector<uint32_t> missing(own.size());
   std::iota(missing.begin(), missing.end(), 0);
-  std::erase_if(missing, [&](uint32_t row) {
-    return is_touched[row] || std::ranges::any_of(first_.table.expiries, [&](const Expiry& expiry) {
-             const ColumnView& times = rows.columns[expiry.column];
-             return times.values != nullptr && expiry.matches(times, row);
-           });
-  });
+  std::erase_if(missing, [&](uint32_t row) { return is_touched[row]; });
+  // An earlier expiry says nothing: its rule may have ended, and the record been written since.
+  for (const Expiry& expiry : first_.table.expiries) {
+    const ColumnView& times = rows.columns[expiry.column];
+    if (times.values == nullptr) continue;
+    const KeySet spared = emptied_since(store_.view().layout(), first_.table.id, expiry.epoch);
+    std::erase_if(missing, [&](uint32_t row) {
+      return expiry.matches(times, row) && !spared.contains(own[row]);
+    });
+  }
   co_return records.select(missing);
 }
 

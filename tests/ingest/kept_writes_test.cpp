@@ -153,6 +153,19 @@ TEST_P(KeptWrites, WhatALostLoadReplacedStaysGone) {
   EXPECT_EQ(first_range(), (Pairs{{2, 1}}));
 }
 
+TEST_P(KeptWrites, ADeleteThatALostLoadMayHaveUndoneIsNotKept) {
+  machine(6).pause();  // That holds the trim epoch.
+  write_as(WriteKind::kDelete, wide(1, 0));
+  write_as(WriteKind::kDelete, wide(2, 0));
+  stage(LoadId{1}, {{1, 2}});
+  commit(LoadId{1});
+  wipe({1, 2, 3});
+  await_loss();
+  machine(6).resume();
+  give_up();
+  EXPECT_EQ(std::pair(counts.deletes, counts.outdated), std::pair(1UL, 1UL));
+}
+
 TEST_P(KeptWrites, WhatALostBatchDeletedStaysGone) {
   machine(6).pause();  // That holds the trim epoch.
   write(0, wide(1, 1));

@@ -40,6 +40,12 @@ def backed_up(start_cluster, place, size=1):
     return cluster, table
 
 
+def lose_segments(cluster):
+    cluster.command("down")
+    shutil.rmtree(Path(cluster.nodes[0]["dir"]) / "segments")
+    cluster.up()
+
+
 def give_up_and_restore(cluster, place):
     wait_until(lambda: cluster.status()["ranges_lost"])
     assert "Kept" in cluster.command("give-up-ranges", "t", "--accept-loss").stdout
@@ -50,9 +56,7 @@ def give_up_and_restore(cluster, place):
 def emptied(start_cluster, tmp_path):
     """A table whose keys have all been given up, beside its backup as `old`."""
     cluster, table = backed_up(start_cluster, tmp_path, size=1 << 28)
-    cluster.command("down")
-    shutil.rmtree(Path(cluster.nodes[0]["dir"]) / "segments")
-    cluster.up()
+    lose_segments(cluster)
     give_up_and_restore(cluster, tmp_path)
     return cluster, table
 
@@ -163,14 +167,28 @@ def test_a_write_that_has_expired_is_not_undone(emptied):
     assert table.get((1, 0)) is None and table.get((1, 1))
 
 
+def test_a_rule_that_ended_before_the_loss_takes_no_record(start_cluster, tmp_path):
+    cluster = start_cluster(1, flush_interval="100ms", workers=1)
+    table = cluster.connect().create_table("t", {"id": "int", "at": "timestamp"}, "id")
+    now = datetime.datetime.now(datetime.timezone.utc)
+    records = [{"id": age, "at": now - datetime.timedelta(days=age, hours=1)} for age in range(20)]
+    table.load(records)
+    table.set_retention("at", datetime.timedelta(days=10))
+    wait_until(lambda: len(table) == 10, 120)
+    table.clear_retention()
+    table.load(records)
+    table.purge()
+    cluster.command("backup", tmp_path)
+    lose_segments(cluster)
+    give_up_and_refill(cluster, tmp_path)
+    assert len(table) == 20
+
+
 def test_keys_that_can_no_longer_be_refilled_are_named(emptied):
     cluster, table = emptied
-    segments = Path(cluster.nodes[0]["dir"]) / "segments"
     table.write([record((0, 0), 0)])  # Only its range then has a file to lose.
     table.purge()
-    cluster.command("down")
-    shutil.rmtree(segments)
-    cluster.up()
+    lose_segments(cluster)
     wait_until(lambda: any(" of t," in each for each in cluster.status()["ranges_lost"]))
     cluster.command("give-up-ranges", "t", "--accept-loss")
     cluster.connect().create_table("source", COLUMNS, ["account", "serial"]).write(

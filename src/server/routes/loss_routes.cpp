@@ -28,6 +28,15 @@ std::vector<Address> addresses_of(const Layout& layout, const std::set<NodeId>& 
   return addresses;
 }
 
+// Those that have files of the lost keys, and a build that cannot say what is left in them.
+std::vector<Address> unread_remains(const Layout& layout, const RangeLoss& loss) {
+  std::set<NodeId> nodes = loss.remains_on;
+  std::erase_if(nodes, [&](NodeId id) {
+    return layout.node(id) == nullptr || layout.node(id)->protocol >= kProtocolOf07;
+  });
+  return addresses_of(layout, nodes);
+}
+
 Json describe_keys(const Layout& layout, TableId table, const KeySet& keys) {
   Json json = Json::array();
   for (const KeyInterval& interval : keys.intervals()) {
@@ -67,6 +76,13 @@ Json describe_losses(const Layout& layout, TableId table, std::span<const RangeL
           fmt::format("Damaged, unreadable or outdated files of it may be on {}. Giving it up "
                       "keeps only their newest records that can be read",
                       fmt::join(addresses_of(layout, loss.remains_on), " and ")));
+    }
+    if (const std::vector<Address> unread = unread_remains(layout, loss); !unread.empty()) {
+      notes.push_back(
+          fmt::format("Those on {} cannot be read by release 0.6. Upgrade those nodes or, to go on "
+                      "without them, "
+                      "add --discard-older",
+                      fmt::join(unread, " and ")));
     }
     json.push_back({{"range", loss.range.value},
                     {"keys", describe_keys(layout, table, loss.keys)},
@@ -146,7 +162,8 @@ Task<HttpResponse> give_up_ranges(ApiCall& call) {
         left.clear();
         for (RangeLoss& loss : co_await find_losses(call, table)) {
           const bool is_accepted = std::ranges::includes(gone, loss.silent) &&
-                                   (discard_older || (!loss.older && loss.parts_on.empty()));
+                                   (discard_older || (!loss.older && loss.parts_on.empty() &&
+                                                      unread_remains(view.layout(), loss).empty()));
           (is_accepted ? losses : left).push_back(std::move(loss));
         }
         std::optional<Command> command;
