@@ -515,6 +515,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-1966: Valid users were denied](promise-1966-valid-users-were-denied.md)
 - [hole-2280: Purging a namesake emptied the audit's parameters](hole-2280-a-namesake-emptied-the-audit.md)
 - [hole-2284: A node that missed a purge keeps its audit if the table is dropped](hole-2284-a-missed-purge-of-a-dropped-table.md)
+- [hole-2281: A token outlived a sign-on token that had made room](hole-2281-a-sign-on-that-made-room.md)
+- [hole-2282: Any user reopened a group that had been closed](hole-2282-a-user-reopened-a-group.md)
+- [promise-2283: A restore ended live tokens, and barred names in silence](promise-2283-a-restore-ended-live-tokens.md)
+- [hole-2285: A table that was restored under another name took that name's rights](hole-2285-rights-stayed-with-a-name.md)
+- [hole-2286: During an upgrade, three changes of users did other than they said](hole-2286-changes-of-users-during-an-upgrade.md)
 
 ## Something had no bound, or one that all users shared
 

@@ -14,7 +14,10 @@ def _path(user: str, verb: str = "") -> str:
 
 
 def _what_is_left(reply: Any) -> list[str]:
-    notes = list(reply.get("left", []))
+    of_06 = (
+        "a node of 0.6 answered, which may leave tokens that the user made; revoke all of theirs"
+    )
+    notes = list(reply.get("left", [f"{of_06} through a node that has been upgraded"]))
     sys.stderr.writelines(f"note: {note}\n" for note in notes)
     return notes
 

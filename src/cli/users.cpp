@@ -90,6 +90,12 @@ void add_user(const Target& target, const UserOptions& options) {
 void remove_user(const Target& target, const UserOptions& options) {
   const Json reply = target.connect()->change(
       "DELETE", user_path(options.name, options.keeps_made ? "?keep_made=true" : ""));
+  if (!reply.contains("left") && !options.keeps_made) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{0} has been removed, but by a node of 0.6, which leaves the tokens that they "
+                "made; run `chunkwise token revoke {0} all` through a node that has been upgraded",
+                options.name);
+  }
   const auto count = reply.value("revoked", uint64_t{0});
   fmt::print("removed {}{}\n", options.name,
              count > 1 ? fmt::format(", and revoked {} tokens", count) : "");

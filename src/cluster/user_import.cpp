@@ -17,7 +17,7 @@ class Importer {
  public:
   Importer(const Layout& layout, bool is_restore)
       : layout_(layout),
-        edit_(layout.users()),
+        edit_(layout),
         is_restore_(is_restore),
         is_live_(is_restore && std::ranges::any_of(layout.tables() | std::views::values,
                                                    [](auto& table) { return !table.draft; })) {}
@@ -30,11 +30,11 @@ class Importer {
   void bring(const UserInfo& saved) {
     const UserInfo* known = users().named(saved.name);
     if (known == nullptr) return add(saved);
-    keep_revocation(*known, saved.revoked_through);
     if (saved.account && known->account != saved.account) {
       return warn("{} is left alone, as this cluster has a user of that name, with {} account",
                   saved.name, known->account ? "another" : "no");
     }
+    keep_revocation(*known, saved.revoked_through);
     if (known->is_untouched && is_restore_) return give_rights(saved);
     if (const std::string more = beyond(saved, *known); !more.empty()) {
       warn("{} is left alone, as this cluster has one of that name. The backup also has: {}",
@@ -46,7 +46,10 @@ class Importer {
     if (users().is_retired(name)) return;
     const UserInfo* known = users().named(name);
     if (known == nullptr) known = users().with_account(account);
-    if (known == nullptr) return edit_.remove(name, account);
+    if (known == nullptr) {
+      if (is_live_) warn("{} is removed in the backup, and so can no longer be a user here", name);
+      return edit_.remove(name, account);
+    }
     // They may have signed on to the new cluster while it was being restored.
     if (!known->is_untouched || !is_restore_ || is_live_) {
       return warn(
@@ -109,6 +112,12 @@ class Importer {
 
   void keep_revocation(const UserInfo& known, int64_t through) {
     if (through <= known.revoked_through) return;
+    if (is_live_) {
+      return warn(
+          "{} keeps their tokens, though the backup has a later revocation; if it holds here too, "
+          "run `chunkwise token revoke {} all`",
+          known.name, known.name);
+    }
     edit_.user(known.name).revoked_through = through;
     auto ending = edit_.tokens_of(known.name, [&](auto&, const TokenTerms& terms) {
       return terms.issued != 0 && terms.issued <= through;

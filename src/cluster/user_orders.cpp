@@ -27,7 +27,7 @@ const std::string* find_same_name(const auto& by_name, const std::string& name) 
 class Planner {
  public:
   Planner(const Layout& layout, const UserOrder& order)
-      : layout_(layout), name_(order.user), now_(order.now), edit_(layout.users()) {}
+      : layout_(layout), name_(order.user), now_(order.now), edit_(layout) {}
 
   UsersPlan finish() && { return {std::move(edit_).finish(), note_}; }
 
@@ -99,6 +99,7 @@ class Planner {
     user.issued_groups.clear();
     user.revoked_through = std::max(user.revoked_through, user.groups_issued);
     auto ending = edit_.tokens_of(name_, [](auto&, auto& terms) { return terms.issued != 0; });
+    ending.merge(edit_.made_by_signing_on(name_));
     edit_.add_descendants(ending, name_, /*from_any=*/false);
     revoke(ending);
   }
@@ -153,14 +154,16 @@ class Planner {
       throw Error(ErrorCode::kInvalidInput, "no user is in '{}'", name_);
     UserInfo& user = is_new ? edit_.user(name_) : existing();
     user.is_untouched = false;
-    user.admits_nobody |= is_new;
-    if (set.is_by_admin && set.right != Right::kNone) user.admits_nobody = false;
+    if (is_group && !admits_its_members(layout_, &user)) user.admits_nobody = true;
     Right& right = set.table ? user.rights[set.table] : user.on_all_tables;
     if (std::exchange(right, set.right) > set.right && set.raises)
       throw Error(ErrorCode::kStale, "the right has changed");
     std::erase_if(user.rights, [&](const auto& on) {
       return on.second == Right::kNone || layout_.table(on.first) == nullptr;
     });
+    if (!is_group || !set.is_by_admin) return;
+    user.admits_nobody =
+        set.right == Right::kNone && (user.admits_nobody || has_only_users_tables(user));
   }
 
  private:
@@ -169,6 +172,16 @@ class Planner {
   UserInfo& existing() {
     if (users().named(name_) == nullptr) throw no_user_error(name_);
     return edit_.user(name_);
+  }
+
+  // Their makers may have given the rights that it has left.
+  bool has_only_users_tables(const UserInfo& group) const {
+    return group.on_all_tables == Right::kNone &&
+           std::ranges::none_of(group.rights | std::views::keys, [&](TableId table) {
+             const std::string& creator = layout_.table(table)->creator;
+             const UserInfo* maker = users().named(creator);
+             return maker != nullptr ? maker->admin : creator.empty();
+           });
   }
 
   bool has_members(const std::string& group) const {
@@ -191,7 +204,7 @@ class Planner {
         throw Error(ErrorCode::kLimitExceeded, "a user can have {} tokens; revoke some",
                     kMaxTokensPerUser);
       }
-      edit_.drop_tokens({first->first});
+      edit_.make_room(std::string(first->first));
     }
     user.tokens.emplace(token.digest, std::move(token.label));
     user.terms.emplace(token.digest, std::move(token.terms));

@@ -2,9 +2,13 @@
 
 #include <algorithm>
 
+#include "base/protocol.h"
 #include "cluster/user_orders.h"
 
 namespace chunkwise {
+
+UsersEdit::UsersEdit(const Layout& layout)
+    : before_(layout.users()), keeps_makers_(layout.protocol() >= kProtocolOf07) {}
 
 UserInfo& UsersEdit::user(const std::string& name) {
   if (const auto found = changed_.find(name); found != changed_.end()) return found->second;
@@ -84,12 +88,35 @@ void UsersEdit::drop_tokens(const std::set<std::string>& tokens) {
     if (!tokens.contains(old.made_with) || !user(holder.name).terms.contains(digest)) return;
     TokenTerms& terms = user(holder.name).terms.at(digest);
     while (tokens.contains(terms.made_with)) {
-      TokenTerms gone = before_.with_token(terms.made_with)->terms_of(terms.made_with);
+      const UserInfo& owner = *before_.with_token(terms.made_with);
+      // Its owner would be forgotten. A chain that ends at no token shows as not traced.
+      if (!keeps_makers_ && owner.name != terms.maker) break;
+      TokenTerms gone = owner.terms_of(terms.made_with);
       terms.earlier_makers.merge(gone.earlier_makers);
       if (!gone.maker.empty()) terms.earlier_makers.insert(gone.maker);
       terms.made_with = gone.made_with;
     }
   });
+}
+
+void UsersEdit::make_room(const std::string& digest) {
+  const UserInfo& owner = *before_.with_token(digest);
+  if (owner.terms_of(digest).issued == 0) return drop_tokens({digest});
+  user(owner.name).tokens.erase(digest);
+  user(owner.name).terms.erase(digest);
+  visit_tokens({owner.name}, [&](const UserInfo& holder, const std::string& made, const auto& old) {
+    if (!keeps_makers_ || old.made_with != digest) return;
+    user(holder.name).terms.at(made).earlier_makers.insert(std::string(kSignOnMark) + owner.name);
+  });
+}
+
+std::set<std::string> UsersEdit::made_by_signing_on(const std::string& name) const {
+  const std::string mark = std::string(kSignOnMark) + name;
+  std::set<std::string> made;
+  visit_tokens({name}, [&](const UserInfo&, const std::string& digest, const TokenTerms& terms) {
+    if (terms.earlier_makers.contains(mark)) made.insert(digest);
+  });
+  return made;
 }
 
 UsersChange UsersEdit::finish() && {

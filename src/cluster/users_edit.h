@@ -4,15 +4,19 @@
 
 #include <functional>
 
-#include "cluster/users.h"
+#include "cluster/layout.h"
 
 namespace chunkwise {
+
+// Among a token's earlier makers, before a user's name: it came from a token of the issuer that has
+// only made room. That may sign on again, so the token still names it.
+inline constexpr std::string_view kSignOnMark = "sign-on:";
 
 class UsersEdit {
  public:
   using Choice = std::function<bool(const std::string& digest, const TokenTerms& terms)>;
 
-  explicit UsersEdit(const Users& before) : before_(before) {}
+  explicit UsersEdit(const Layout& layout);
 
   const Users& before() const { return before_; }
   // It makes one who is not there.
@@ -27,6 +31,10 @@ class UsersEdit {
                        const std::string& spared = "") const;
   // Those that came from them stay, and take their place in the chain.
   void drop_tokens(const std::set<std::string>& tokens);
+  // The same for one that is not revoked.
+  void make_room(const std::string& digest);
+  // Those that came from the user's tokens of the issuer that have made room.
+  std::set<std::string> made_by_signing_on(const std::string& name) const;
 
   // Of those who differ. Throws kLimitExceeded.
   UsersChange finish() &&;
@@ -38,6 +46,7 @@ class UsersEdit {
   void visit_tokens(const std::set<std::string>& makers, Visit visit) const;
 
   const Users& before_;
+  bool keeps_makers_;  // Whether the log stores earlier makers.
   UsersByName changed_;
   AccountsByName removed_;
 };

@@ -10,6 +10,8 @@ constexpr int64_t kNow = 1000;
 
 class UserOrdersTest : public testing::Test {
  protected:
+  UserOrdersTest() { layout.apply({.protocol = kProtocolOf07}); }
+
   Revoked order(std::string user, decltype(UserOrder::what) what) {
     UsersPlan plan = plan_order(layout, {std::move(user), kNow, std::move(what)});
     layout.apply({.epoch = layout.version().next(), .users = std::move(plan.change)});

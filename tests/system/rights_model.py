@@ -38,6 +38,7 @@ class Model:
         self.users: dict[str, User] = {}
         self.removed: dict[str, str | None] = {}  # With their subjects.
         self.tables: set[str] = set()
+        self.makers: dict[str, str] = {}  # Of the tables that users made.
         self.alive: list[Token] = []
 
     def tokens_of(self, name):
@@ -72,6 +73,15 @@ class Model:
     def _admits(self, group):
         known = self.users.get(f"group:{group}")
         return known and known.admits and any(r != "none" for r in known.rights.values())
+
+    def grant(self, name, table, right):
+        """As an administrator."""
+        user = self.users.setdefault(name, User())
+        was_open = self._admits(name.removeprefix("group:"))
+        user.rights[table], user.untouched = right, False
+        left = [self.makers.get(on) for on, given in user.rights.items() if given != "none"]
+        by_admin = any(not maker or self.users.get(maker, User()).admin for maker in left)
+        user.admits = right != "none" or bool(was_open and by_admin)
 
     def _sign_on(self, token, email, sub, email_verified, groups, iat):
         name = self.bound_to(sub)
@@ -117,15 +127,17 @@ class Model:
 
     def drop(self, table):
         self.tables.discard(table)
+        self.makers.pop(table, None)
         for user in self.users.values():
             user.rights.pop(table, None)
 
     def back_up(self):
-        return copy.deepcopy((self.users, self.removed))
+        return copy.deepcopy((self.makers, self.users, self.removed))
 
-    def restore(self, tables, users, removed):
+    def restore(self, tables, makers, users, removed):
         is_live, there = bool(self.tables), set(self.users)
         self.tables |= tables
+        self.makers |= {t: m for t, m in makers.items() if t in tables and m in {*there, *users}}
         for name, saved in users.items():
             if name not in there:
                 gone = name in self.removed or saved.subject in set(self.removed.values()) - {None}
@@ -135,12 +147,14 @@ class Model:
                     subject=saved.subject, untouched=True, admits=saved.admits and not is_live
                 )
             user = self.users[name]
-            if saved.revoked_through > user.revoked_through:
+            if saved.subject not in (None, user.subject):
+                continue
+            if saved.revoked_through > user.revoked_through and not (is_live and name in there):
                 for token in self.tokens_of(name):
                     if token.claims and token.claims["iat"] <= saved.revoked_through:
                         self.revoke(name, token)
                 user.revoked_through = saved.revoked_through
-            if not user.untouched or saved.subject not in (None, user.subject):
+            if not user.untouched:
                 continue
             user.untouched = False
             user.rights |= {on: right for on, right in saved.rights.items() if on in tables}

@@ -85,6 +85,36 @@ def test_another_clusters_users_get_nothing_of_a_live_one(start_cluster, issuer,
     assert tables_of(live, clerk) == {"lookup"}
 
 
+def test_another_clusters_revocation_ends_no_live_token(start_cluster, issuer, tmp_path):
+    test, live = start_cluster(1), start_cluster(1, **issuer.settings)
+    for cluster, table in (test, "lookup"), (live, "cards"):
+        cluster.connect().create_table(table, COLUMNS, "n")
+        cluster.connect().users.add("ops@example.com", admin=True)
+    ops = issuer.token("ops@example.com")
+    loader = ask(live, 0, "POST", "/v1/users", {"name": "loader"}, token=ops)["token"]
+    users = test.connect().users
+    users.revoke_token("ops@example.com", "all")
+    users.add("bob")
+    users.remove("bob")
+    test.command("backup", tmp_path)
+    said = live.command("restore", tmp_path).stderr
+    assert "ops@example.com keeps their tokens" in said and "bob is removed" in said
+    assert tables_of(live, loader) == set()
+
+
+def test_rights_follow_a_table_to_its_new_name(start_cluster, tmp_path):
+    old, new = start_cluster(1), start_cluster(1)
+    db = old.connect()
+    for user, table in ("ann", "cards"), ("intern", "summary"):
+        db.create_table(table, COLUMNS, "n")
+        db.users.add(user)
+        db.users.grant(user, "read", table)
+    old.command("backup", tmp_path)
+    new.command("restore", tmp_path, "--table=cards", "--as=summary", "--users")
+    rights = {user.name: user.rights for user in new.connect().users.list()}
+    assert rights == {"ann": {"summary": "read"}, "intern": {}}
+
+
 @pytest.mark.parametrize("signs_on_early", [False, True])
 def test_a_new_cluster_gets_rights_accounts_and_removals(
     start_cluster, issuer, tmp_path, signs_on_early
@@ -125,6 +155,13 @@ def test_the_rules_hold_before_an_upgrade_is_finished(start_cluster, issuer, tmp
             "finish-upgrade" in cluster.command("user", "bind", "reader", "1", check=False).stderr
         )
         db.users.remove("gone@example.com")
+        maker = None
+        for name in "abc":
+            body = {"name": name, "admin": True}
+            maker = ask(cluster, 0, "POST", "/v1/users", body, token=maker)["token"]
+        for name in "ba":
+            db.users.revoke_token(name, "all", keep_made=True)
+        assert "not traced" in cluster.command("token", "list", "c").stdout
         cluster.command("backup", tmp_path / "backup")
 
         db.users.grant("group:g", "none", "*")

@@ -124,9 +124,7 @@ class Run:
         name = self.user() if self.random.random() < 0.5 else f"group:{self.pick(GROUPS)}"
         table, right = self.pick(["*", *sorted(self.model.tables) * 2]), self.pick(RIGHTS)
         self.do(self.asker(), f"users/{name}/grant", {"table": table, "right": right})
-        user = self.model.users.setdefault(name, User(admits=False))
-        user.rights[table], user.untouched = right, False
-        user.admits |= right != "none"
+        self.model.grant(name, table, right)
 
     def set_group(self):
         name, group, joins = self.user(), self.pick(GROUPS), self.random.random() < 0.6
@@ -148,6 +146,7 @@ class Run:
         self.model.tables.add(name)
         if maker:
             self.model.users[maker.user].rights[name] = "admin"
+            self.model.makers[name] = maker.user
 
     def back_up(self):
         some = [self.pick(sorted(self.model.tables))] if self.random.random() < 0.4 else []
@@ -157,14 +156,14 @@ class Run:
         self.backups.append((place, set(some or self.model.tables), some, self.model.back_up()))
 
     def restore(self):
-        place, tables, some, saved = self.pick(self.backups)
+        place, tables, some, (makers, *saved) = self.pick(self.backups)
         asks_for_users = self.random.random() < 0.5
         print("restore", place.name, asks_for_users)
         for table in sorted(tables & self.model.tables):
             self.do(None, f"tables/{table}", method="DELETE")
             self.model.drop(table)
         self.cluster.command("restore", place, *["--users"] * asks_for_users)
-        self.model.restore(tables, *(saved if asks_for_users or not some else ({}, {})))
+        self.model.restore(tables, makers, *(saved if asks_for_users or not some else ({}, {})))
 
     def restore_elsewhere(self):
         self.pick(self.backups)

@@ -170,6 +170,13 @@ def test_a_stranger_is_refused_until_an_administrator_admits_them(cluster, users
     users.grant("group:guests", "read", "t")
     assert read(cluster, guest) == 6
 
+    users.grant("group:guests", "none", "t")
+    late = issuer.token("y@other.com", groups=["guests"])
+    assert not works(cluster, late)
+    with chunkwise.connect(cluster.folder, token=host) as db:
+        db.users.grant("group:guests", "write", "hosts")
+    assert not works(cluster, late)
+
 
 def test_a_removed_account_stays_out_under_any_address(cluster, users, issuer):
     assert works(cluster, issuer.token("gone@example.com", sub="g"))
@@ -403,6 +410,25 @@ def test_a_chain_of_tokens_is_followed_past_those_that_have_gone(cluster, users,
     assert not works(cluster, third)
 
 
+@pytest.mark.parametrize("how", ["revoke", "bind"])
+def test_a_chain_is_followed_past_a_sign_on_that_made_room(cluster, users, issuer, how):
+    name = f"crowded-{how}@example.com"
+    users.add(name, admin=True)
+    leaked = issuer.token(name, exp=int(time.time()) + 600)
+    with chunkwise.connect(cluster.folder, token=leaked) as db:
+        made = db.users.add(f"crowded-{how}")
+    (tokens,) = (user.tokens for user in users.list() if user.name == name)
+    (which,) = (token["id"] for token in tokens if token["label"] == "sign-on")
+    assert all(works(cluster, issuer.token(name, jti=str(number))) for number in range(32))
+    assert "not traced" not in cluster.command("token", "list").stdout
+    if how == "bind":
+        users.bind(name, "a new account")
+    else:
+        assert works(cluster, leaked)
+        users.revoke_token(name, which)
+    assert not works(cluster, made)
+
+
 def test_tokens_that_a_removal_has_kept_can_be_revoked_later(cluster, users):
     with chunkwise.connect(cluster.folder, token=users.add("founder", admin=True)) as db:
         made = db.users.add("founders-service")
@@ -429,3 +455,15 @@ def test_a_founder_that_waits_for_its_seeds_takes_no_user(issuer, tmp_path):
             assert db.users.list() == []
     finally:
         nodes.power_off(0)
+
+
+@pytest.mark.known_issue("hole-2282")
+def test_a_users_grant_does_not_keep_a_group_open(cluster, users, issuer):
+    with cluster.connect() as db:
+        db.create_table("project", {"n": "int"}, "n")
+        users.grant("group:project", "read", "project")
+        with chunkwise.connect(cluster.folder, token=users.add("keeper")) as keeper:
+            keeper.create_table("keepers", {"n": "int"}, "n")
+            keeper.users.grant("group:project", "read", "keepers")
+        db.drop_table("project")
+    assert not works(cluster, issuer.token("z@other.com", groups=["project"]))

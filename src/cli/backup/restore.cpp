@@ -236,6 +236,12 @@ class Restore {
       throw Error(ErrorCode::kInvalidInput, "--as needs one --table, which it gives another name");
     SavedTable table = std::move(backup_.tables.begin()->second);
     table.description["name"] = name;
+    for (Json& user : backup_.users) {
+      Json& rights = user.at("rights");
+      const Json right = rights.value(options_.tables.front(), Json());
+      rights.erase(name);
+      if (!right.is_null()) rights[name] = right;
+    }
     backup_.tables.clear();
     backup_.tables.emplace(name, std::move(table));
     owners_ = Json{{name, owners_.front()}};
@@ -261,12 +267,14 @@ class Restore {
   uint64_t import_users() {
     const std::string path = fmt::format("/v1/import-users?draft={}", draft_number_);
     uint64_t added = 0;
-    for (const Json& users :
-         has_users() ? split_users(backup_.users) : std::vector<Json>(1, Json::array())) {
+    std::vector<Json> parts = has_users() ? split_users(backup_.users) : std::vector<Json>();
+    // Without tables a part takes effect at once, so an empty one first finds the node's release.
+    if (parts.empty() || backup_.tables.empty()) parts.insert(parts.begin(), Json::array());
+    for (const Json& users : parts) {
       const Json body = {{"users", users}, {"creators", owners_}};
       const Json reply = client_->change("POST", path, body);
       // It would give back rights that have been taken away.
-      if (!users.empty() && !reply.contains("warnings")) {
+      if (has_users() && !reply.contains("warnings")) {
         throw Error(ErrorCode::kInvalidInput,
                     "a node has an older release than this command, so nothing was restored; "
                     "upgrade it, or give --address of one that has been upgraded");

@@ -1,3 +1,4 @@
+#include "cluster/users_edit.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -91,7 +92,9 @@ Task<> require_self_or_admin(const ApiCall& call, ClientChange& change) {
 bool is_traced(const Users& users, const UserInfo& user, const std::string& digest) {
   const auto terms = user.terms.find(digest);
   if (terms == user.terms.end()) return false;
-  return terms->second.made_with.empty() || users.with_token(terms->second.made_with) != nullptr;
+  const auto is_sign_on = [](const std::string& maker) { return maker.starts_with(kSignOnMark); };
+  return terms->second.made_with.empty() || users.with_token(terms->second.made_with) != nullptr ||
+         std::ranges::any_of(terms->second.earlier_makers, is_sign_on);
 }
 
 // Of those that `subject` may have made.
