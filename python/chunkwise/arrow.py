@@ -130,7 +130,8 @@ def _check_needless(
 ) -> None:
     """pandas makes up a field's name for an index that has none, or that has a column's."""
     if label is None or label == field:
-        if is_outer or not str(columns[field].type).startswith(("int", "uint")):
+        has_keys = is_outer and columns[field].to_pylist() != [*range(len(columns[field]))]
+        if has_keys or not str(columns[field].type).startswith(("int", "uint")):
             raise InvalidInput(
                 f"column '{field}' is a frame's index without a name; name it, or drop it with "
                 "reset_index(drop=True)"

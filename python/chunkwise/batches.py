@@ -53,7 +53,8 @@ def with_frame_index(frame: Any) -> Any:
     for level, name in enumerate(frame.index.names):
         values = frame.index.get_level_values(level)
         is_outer = level < frame.index.nlevels - 1  # As `concat` of a dict gives its keys.
-        if name is None and len(frame) and (is_outer or values.dtype.kind not in "iu"):
+        has_keys = is_outer and not values.equals(sys.modules["pandas"].RangeIndex(len(frame)))
+        if name is None and len(frame) and (has_keys or values.dtype.kind not in "iu"):
             raise InvalidInput(
                 "the frame's index holds values but has no name; name it with rename_axis(), "
                 "or drop it with reset_index(drop=True)"

@@ -216,7 +216,8 @@ def _readable(records: Any) -> Any:
         if str(each.type).startswith("decimal256"):
             raise InvalidInput(
                 f"column '{each.name}' needs over 38 digits, which Polars and DuckDB do not hold; "
-                "round it, or give them to_arrow() of the other columns"
+                "round it, or give them to_arrow() of the other columns. Arrow and pandas can take "
+                "to_arrow() of all"
             )
     return records
 

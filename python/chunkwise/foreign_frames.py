@@ -80,6 +80,8 @@ def from_stream(source: Any) -> Any:
         return source
     pyarrow = need_pyarrow()
     try:
+        if "polars" in homes and isinstance(source, Iterator):
+            return Spool(map(with_index, _parts_of_polars(source)))
         if "polars" in homes:
             return _from_polars(source)
         wide: Sequence[str] = ()
@@ -152,6 +154,13 @@ def _from_polars(frame: Any) -> Any:
         elif not _is_exact_in_polars(kind):
             raise _inexact(name, kind, "Polars")
     return _widened(need_pyarrow().table(frame), wide)
+
+
+def _parts_of_polars(batches: Any) -> Iterator[Any]:
+    """For `collect_batches`. Only its stream has the columns of a query without rows."""
+    first = next(batches, None)
+    yield need_pyarrow().table(batches) if first is None else _from_polars(first)
+    yield from map(_from_polars, batches)
 
 
 def _is_exact_in_duckdb(kind: Any) -> bool:

@@ -205,7 +205,10 @@ def to_pandas(result: Any, columns: Sequence[str] | None = None) -> Any:
     Tuples, dicts, records and dataclasses are spread over columns, which `columns` may name."""
     pandas = _library("pandas")
     if isinstance(result, pandas.DataFrame):
-        parts = [(name, series.array) for name, series in with_frame_index(result).items()]
+        keys = []
+        if None in result.index.names and not result.index.equals(pandas.RangeIndex(len(result))):
+            keys, result = _columns_of(list(result.index), "key"), result.reset_index(drop=True)
+        parts = keys + [(name, each.array) for name, each in with_frame_index(result).items()]
     elif isinstance(result, pandas.Series):
         parts = _columns_of(list(result.index), "key") + _columns_of(list(result), "value")
     elif isinstance(result, Mapping):

@@ -250,6 +250,9 @@ def test_a_series_or_frame_in_a_result_keeps_its_labels_and_values():
     assert chunkwise.to_pandas(sums).to_dict("list") == {"key": ["a", "b"], "value": [5, 7]}
     framed = chunkwise.to_pandas(sums.to_frame())
     assert framed.to_dict("list") == {"shop": ["a", "b"], "n": [5, 7]}
+    for labels in [2025, 2026], ["min", "max"]:
+        framed = chunkwise.to_pandas(pandas.DataFrame({"n": [5, 7]}, labels))
+        assert framed.to_dict("list") == {"key": labels, "n": [5, 7]}
 
 
 def test_a_text_that_many_records_share_is_expanded_a_slice_at_a_time(table, tmp_path, monkeypatch):

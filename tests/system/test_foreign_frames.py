@@ -195,6 +195,13 @@ def test_a_stream_is_not_held_in_memory(db, monkeypatch):
     assert max(held) - held[0] < 2 << 20
 
 
+@pytest.mark.parametrize("count", [0, 5])
+def test_the_batches_of_a_lazy_frame_load(db, count):
+    lazy = polars.LazyFrame({"id": range(5), "v": ["a"] * 5}).filter(polars.col("id") < count)
+    table = db.load(next(_names), lazy.collect_batches(chunk_size=2), "id")
+    assert list(table.scan()) == [{"id": n, "v": "a"} for n in range(count)]
+
+
 def test_a_stream_that_fails_loads_nothing(db, numbers):
     query = "select if(range < 300000, range, error('broken')) as n from range(400000)"
     with pytest.raises(chunkwise.InvalidInput, match="broken"):

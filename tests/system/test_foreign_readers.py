@@ -101,6 +101,17 @@ def test_scans_that_cannot_be_told_apart_fail_only_after_a_change(accounts, requ
     assert answer(sql, query) in (100, None)
 
 
+@pytest.mark.known_issue("promise-2291", raises=AssertionError)
+def test_a_statement_is_prepared_and_executed_from_one_line(busy):
+    sql = connect(busy)
+    queries = f"prepare total as {TOTAL}", "execute total", "execute total"
+    try:
+        answers = [sql.execute(query).fetchall() for query in queries]
+    except duckdb.Error as error:
+        answers = [error]
+    assert answers[1:] == [[(100,)]] * 2
+
+
 @pytest.mark.known_issue("wrong-2200", raises=AssertionError)
 def test_a_prepared_recursive_query_reads_one_snapshot(busy):
     sql = connect(busy)

@@ -278,6 +278,12 @@ def test_the_keys_of_a_concat_are_not_dropped(db):
             db.load(next(_names), source, "id")
 
 
+def test_an_outer_level_that_numbers_the_rows_is_left_out(db):
+    frame = pandas.DataFrame({"id": [7, 8], "n": [1, 2]}).set_index("id", append=True)
+    for source in frame, pyarrow.Table.from_pandas(frame):
+        assert db.load(next(_names), source, "id").get(8) == {"id": 8, "n": 2}
+
+
 def test_nested_old_timestamps_are_not_cut(db, tmp_path):
     def load(nanoseconds):
         times = column([[nanoseconds]], pyarrow.list_(pyarrow.timestamp("ns")))
