@@ -23,6 +23,8 @@
 
 Of the 76 splittable jobs of `batch7` and `batch8`, 73 had every pass parallel and 3 partly so, before and after. That is on 3,000 records in pieces of 400, with collections held above 300 entries. The plans that `benchmark_plans.txt` pins did not change.
 
+The hot-key tests then showed one more loss: the model of `nlargest` stopped at `n <= 0`, and the trial does not fold a comparison of constants. That model now needs no stop, and the lowering folds such comparisons in models.
+
 A first version gave each guarded model a `kTry` under a handler that runs at its `raise`. A loop with nine inlined draws then took 5.5 s in place of 1.0 s. Such a handler sees none of the library's errors, so the `kTry` went, and it takes 1.2 s.
 
 ## What it costs

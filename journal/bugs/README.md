@@ -105,6 +105,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-1913: An engine went on after an allocation had failed in it](wrong-1913-an-engine-went-on-after-a-failed-allocation.md)
 - [wrong-1914: A constant was folded to poison](wrong-1914-a-constant-was-folded-to-poison.md)
 - [wrong-2211: An ignored comparison with a signalling NaN did not raise](wrong-2211-an-ignored-comparison-with-a-signalling-nan.md)
+- wrong-2260: [`@wraps` above a cache ran the other function](wrong-2260-wraps-above-a-cache.md)
+- wrong-2261: [A dropped cache evicted nothing](wrong-2261-a-dropped-cache-evicted-nothing.md)
+- wrong-2262: [A cached match became many](wrong-2262-cached-matches-were-many.md)
+- wrong-2263: [A returned group was read ahead](wrong-2263-a-returned-group-was-read-ahead.md)
 
 ## A name or value changed as it travelled
 

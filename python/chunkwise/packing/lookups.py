@@ -17,7 +17,7 @@ from typing import Any
 from ..errors import Error, Refused
 from . import annotations, named
 from .aliases import CONTAINERS
-from .packer import Packer
+from .packer import Packer, function_in_cache
 from .support.members import attributes_of_function
 from .values import Global, is_analysts, is_standard, standard_global
 
@@ -161,7 +161,7 @@ def _refuse_counts(packer: Packer) -> None:
 
 
 def _depends_on_nothing(packer: Packer, cached: Any) -> bool:
-    function = cached.__wrapped__
+    function = function_in_cache(cached)
     if not isinstance(function, FunctionType) or attributes_of_function(function):
         return False
     for snippet, scope, _ in packer.sent:

@@ -11,6 +11,7 @@ import collections
 import contextlib
 import enum
 import functools
+import gc
 import importlib.util
 import inspect
 import itertools
@@ -278,10 +279,19 @@ class Packer:
             decorator = f"{import_expression('reprlib')}.recursive_repr({fill})"
         elif _is_context_manager(value):
             decorator = f"{import_expression('contextlib')}.contextmanager"
+            inner = value.__closure__[value.__code__.co_freevars.index("func")].cell_contents
         elif isinstance(value, FunctionType):
             decorator = f"{import_expression('functools')}.singledispatch"
         else:
             decorator = f"{import_expression('functools')}.lru_cache(**{value.cache_parameters()})"
+            inner = function_in_cache(value)
+        if inner is not getattr(value, "__wrapped__", None):  # `functools.wraps` has replaced it.
+            skipped = ""
+            if hasattr(getattr(value, "__wrapped__", None), "cache_parameters"):
+                raise Refused(
+                    f"{value.__qualname__}'s cache cannot be sent, as `wraps` has given it another "
+                    "cache's parameters; put @wraps below it"
+                )
         with self._working_on(value):
             self._define_as(value, f"{decorator}({self.values.write(inner, self.home)})")
         place = self._places[id(value)]
@@ -356,7 +366,13 @@ class Packer:
                     user=f"{name}.{constant._name_}",
                 )
         for constant in classes.members_to_fill(kind):
-            self.call(f"{SUPPORT}.assign", kind, "_member_type_", type(constant._value_), user=name)
+            self.call(
+                f"{SUPPORT}.assign",
+                kind,
+                "_member_type_",
+                type(constant._value_),
+                user=name,
+            )
             fill = "(lambda member, state: member._value_.__dict__.update(state))"
             self.call(fill, constant, dict(vars(constant._value_)), user=name)
         for member in classes.methods_over_mix_in(kind):
@@ -591,6 +607,12 @@ def _module_of(function: FunctionType) -> str | None:
 
 def _same_literal(written: Any, value: Any) -> bool:
     return type(written) is type(value) and repr(written) == repr(value)
+
+
+def function_in_cache(cached: Any) -> Any:
+    """The one that it calls. The collector is shown it right after the dict of its entries."""
+    pairs = itertools.pairwise(gc.get_referents(cached))
+    return [after for part, after in pairs if type(part) is dict][-1]
 
 
 def _is_context_manager(value: Any) -> bool:

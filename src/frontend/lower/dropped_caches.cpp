@@ -52,6 +52,28 @@ bool is_apart(py::handle key, const CacheUse& use) {
   });
 }
 
+// In a bounded cache the pieces' calls would evict the driver's entries. That cannot be told if no
+// later key equals one of those but differs, so their keys count as the pieces' own.
+bool add_keys_of_driver(py::handle cache, CacheUse& use) {
+  const Scoped looking(splitter_is_looking, true);
+  if (cache.attr("cache_info")().attr("maxsize").is_none()) return true;
+  for (const auto& [key, result] : results_in_cache(cache)) {
+    for (size_t place = 0; PyTuple_Check(key.ptr()) && place < py::len(key); ++place) {
+      PyObject* const part = PyTuple_GET_ITEM(key.ptr(), place);
+      const analysis::Kinds number = PyBool_Check(part)         ? analysis::kBool
+                                     : PyLong_CheckExact(part)  ? analysis::kInt
+                                     : PyFloat_CheckExact(part) ? analysis::kFloat
+                                                                : 0;
+      if (number == 0 && !PyUnicode_CheckExact(part) && !PyBytes_CheckExact(part) &&
+          part != Py_None && Py_TYPE(part)->tp_richcompare != PyBaseObject_Type.tp_richcompare) {
+        return false;
+      }
+      use.numbers[place] |= number;
+    }
+  }
+  return true;
+}
+
 // The inference has shown that the job's own objects in it cannot be changed.
 bool is_listed_as_fixed(py::handle result, int depth = 20) {
   static const Names listed = {"datetime.date",
@@ -197,7 +219,9 @@ bool DroppedCaches::drop(const py::object& cache, const CacheUse& use) {
   Dropped now = dropped_.contains(cache.ptr()) ? dropped_.at(cache.ptr()) : Dropped{.cache = cache};
   now.use.runs_function |= use.runs_function;
   now.use.gives_library_objects |= use.gives_library_objects;
-  for (const auto [place, numbers] : use.numbers) {
+  CacheUse all = use;
+  if (use.runs_function && !add_keys_of_driver(cache, all)) return false;
+  for (const auto [place, numbers] : all.numbers) {
     if (!std::has_single_bit(now.use.numbers[place] |= numbers) && now.use.numbers[place] != 0)
       return false;
   }

@@ -97,8 +97,12 @@ void Lowerer::check_caches() {
       // Every caller gets the same object. Of the library's, pieces change only arrays, and a match
       // equals only itself.
       const analysis::Abstract all = heap.everything_in(value);
+      Kinds told_apart = survey.inference.compared;  // In the loop, or after it.
+      for (const analysis::Abstract& variable : survey.inference.variables) {
+        told_apart |= heap.everything_in(variable).kinds;
+      }
       const Kinds refused =
-          survey.inference.has_arrays ? kOfLibrary : survey.inference.compared & analysis::kForeign;
+          survey.inference.has_arrays ? kOfLibrary : told_apart & analysis::kForeign;
       const Kinds allowed = kFixed | (kOfLibrary & ~refused);
       if ((all.kinds & ~allowed) != 0 || !std::ranges::all_of(all.objects, is_fixed))
         keep(key.cache.ptr());

@@ -2,8 +2,10 @@
 #include <algorithm>
 #include <map>
 
+#include "base/text.h"
 #include "cpython/packages.h"
 #include "frontend/classes.h"
+#include "frontend/hooks/models.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -317,6 +319,18 @@ Operand Lowerer::compare(const std::string& relation, const Operand& left, const
       is_function(right)) {
     return Operand::constant(
         py::bool_(left.object.is(right.object) == (relation == Operation::kEqual)));
+  }
+  // A model's check of a constant argument leaves no stop.
+  const auto is_int = [](const Operand& side) {
+    return is_constant(side) && PyLong_CheckExact(side.object.ptr());
+  };
+  if (is_int(left) && is_int(right) && here_->function != nullptr &&
+      Models::get().holds(*here_->function) && among(relation, {"<", "<=", ">", ">="})) {
+    const bool is_strict = relation.size() == 1;
+    const bool holds = left.object.equal(right.object)
+                           ? !is_strict
+                           : (left.object < right.object) == (relation[0] == '<');
+    return Operand::constant(py::bool_(holds));
   }
   if (relation.ends_with("in")) return membership(relation, left, right);
   return operate(Op::kCompare, relation, left, right);

@@ -7,6 +7,7 @@
 
 #include "analysis/edit.h"
 #include "base/text.h"
+#include "frontend/hooks/models.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
@@ -53,19 +54,45 @@ void Lowerer::judge_stops(ClassFlow& flow) {
   });
 }
 
-// Whether its calls are all of built-in functions that keep no iterator and change nothing.
+// Whether it is made only of syntax that runs none of the job's functions and keeps no iterator,
+// given that the loop meets none of the job's classes.
 bool Lowerer::only_gathers(const Node& value) {
-  bool only = true;
-  walk(value, [&](const Node& node) {
-    if (node.kind != Syntax::kCall) return only;
-    const std::string& name = node.at("func").word("id");
+  static const std::set<Syntax> kListed = {
+      Syntax::kAttribute, Syntax::kBinOp,   Syntax::kBoolOp,       Syntax::kCompare,
+      Syntax::kConstant,  Syntax::kFor,     Syntax::kGeneratorExp, Syntax::kIf,
+      Syntax::kIfExp,     Syntax::kList,    Syntax::kListComp,     Syntax::kExpr,
+      Syntax::kYield,     Syntax::kSetComp, Syntax::kSubscript,    Syntax::kTuple,
+      Syntax::kUnaryOp};
+  const auto is_gathering = [&](const Node& call) {
+    const std::string& name = call.at("func").word("id");
     if (!among(name, {"all", "any", "len", "list", "max", "min", "next", "set", "sorted", "sum",
                       "tuple"}) ||
-        owner_of(name, node.enclosing_scope()) != nullptr) {
-      return only = false;
+        owner_of(name, call.enclosing_scope()) != nullptr || call.list("args").size() != 1) {
+      return false;
     }
     const Operand callee = read_name(name);
-    return only &= callee.form == Form::kLive && library_name(callee.object) == "builtins." + name;
+    return callee.form == Form::kLive && library_name(callee.object) == "builtins." + name;
+  };
+  // Any other variable may hold anything, so it may only be handed on.
+  const auto is_known = [&](const Node& name) {
+    const Node* const owner = owner_of(name.word("id"), name.enclosing_scope());
+    const auto local = here_->locals.find(name.word("id"));
+    const bool is_of_turn =
+        owner == here_->function && local != here_->locals.end() && !local->second.place &&
+        !(local->second.operand && (local->second.operand->form == Form::kInstance ||
+                                    local->second.operand->form == Form::kLive ||
+                                    local->second.operand->form == Form::kContainer));
+    return is_of_turn || name.role == "func" || (owner != nullptr && owner->is_inside(value)) ||
+           name.word("id").starts_with('.') ||
+           (name.parent == &value && value.kind == Syntax::kTuple);
+  };
+  bool only = true;
+  walk(value, [&](const Node& node) {
+    return only = only && (node.kind == Syntax::kCall ? is_gathering(node)
+                           : node.kind == Syntax::kName
+                               ? is_known(node)
+                               : kListed.contains(node.kind) || node.type == "arguments" ||
+                                     node.type == "arg");
   });
   return only;
 }
@@ -77,10 +104,14 @@ void Lowerer::leave_to_driver(const Node& value) {
   const auto read = [&](const auto& self, const Operand& operand, bool is_kept) -> void {
     const bool is_generator = operand.form == Form::kGenerator;
     exit_reads_state_ |= is_generator || operand.form == Form::kClosure;
-    exit_keeps_iterator_ |= is_kept && (is_generator || operand.form == Form::kClosure);
+    // Any other generator has code that was never lowered.
+    const bool is_group =
+        is_generator && operand.activation->callable.is(Models::get().helper("each"));
+    exit_gathers_group_ |= is_group;
+    exit_keeps_iterator_ |= is_group ? is_kept : is_generator || operand.form == Form::kClosure;
     if (operand.form == Form::kRegister) {
       out_->value({.op = Op::kMove, .arguments = {operand.reg}});
-      if (is_kept) kept_by_exits_.push_back(operand.reg);
+      kept_by_exits_.push_back(operand.reg);
     }
     for (const Operand& item : operand.items) {
       self(self, item, is_kept);
@@ -130,7 +161,7 @@ void Lowerer::raise(std::initializer_list<const Node*> details,
 // Whether an iterator that a turn has made, such as a group of groupby, may be read once the loop
 // has been left.
 bool Lowerer::may_keep_iterator() const {
-  if (exit_keeps_iterator_) return true;
+  if (exit_keeps_iterator_ || (exit_gathers_group_ && !program_.classes.empty())) return true;
   if (!assumptions_.groups_are_iterators) return false;
   const analysis::Survey survey(result_.lowered);
   const analysis::Inference& inference = survey.inference;

@@ -506,6 +506,7 @@ class Lowerer {
   // What an exit may hand to the code after the loop: a generator or closure, and these registers.
   bool exit_keeps_iterator_ = false;
   std::vector<Register> kept_by_exits_;
+  bool exit_gathers_group_ = false;  // Of groupby, as `return list(group)` does.
 
   bool drops_handlers_ = false;   // Of the job's exceptions, taking it that none is really raised.
   bool lets_errors_out_ = false;  // Of a function, taking it that none of its callers catches.

@@ -259,9 +259,7 @@ def select(real_function: Function, n: int, iterable: Items, key: Any = None) ->
 
 @model("heapq.nlargest", "heapq.nsmallest", errors_differ=True, only="body")
 def select_gathered(real_function: Function, n: int, iterable: Items, key: Any = None) -> Any:
-    if n <= 0:  # heapq takes no item.
-        unfaithful()
-    pairs = [(item if key is None else key(item), item) for item in iterable]
+    pairs = [(item if key is None else key(item), item) for item in iterable] if n > 0 else []
     return [pair[1] for pair in real_function(n, iter(pairs), key=lambda pair: pair[0])]
 
 
