@@ -109,6 +109,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - wrong-2261: [A dropped cache evicted nothing](wrong-2261-a-dropped-cache-evicted-nothing.md)
 - wrong-2262: [A cached match became many](wrong-2262-cached-matches-were-many.md)
 - wrong-2263: [A returned group was read ahead](wrong-2263-a-returned-group-was-read-ahead.md)
+- wrong-2162: [A hidden change to a cached function's table is missed if it is undone](wrong-2162-a-hidden-change-that-is-undone.md)
 
 ## A name or value changed as it travelled
 

@@ -41,3 +41,22 @@ def test_a_cached_function_s_table_is_changed_under_no_name(first, fetch):
     """
     result = split(source, tables.awkward(), modules={"rates": RATES})
     assert answer_of(result) == answer_of(split("def job(txns): return 2"))
+
+
+@pytest.mark.known_issue("wrong-2162", raises=AssertionError)
+def test_a_large_table_is_changed_for_one_call_under_no_name():
+    source = """
+        import functools, types
+        RATES = list(range(100000))
+        tool = types.SimpleNamespace(max=lambda table: table.reverse())
+        @functools.cache
+        def rate(k):
+            return RATES[k]
+        def job(txns):
+            total = sum(rate(t.k) for t in txns)
+            tool.max(RATES)
+            found = rate(1)
+            tool.max(RATES)
+            return total, found
+    """
+    check(source, tables.awkward(), cuts=[40])
