@@ -15,7 +15,7 @@ The guard passes a stand-in only if the running instruction is a dot with that v
 such as `__reduce_ex__`, fills all the attributes. It replaced the hooks `<opened>` and `<exposed>`, the patch to `pprint`, the stand-in's own `__reduce_ex__` and five of the words.
 
 **What it costs.** A class is guarded only once one of its instances has a stand-in. CPython then no longer specialises reads of its attributes: a driver loop of 10 million such reads took 0.93 s, for 0.80 s, so about 13 ns more for each.
-`copy.copy` of such an object now fills, where it shared the stand-in. So does `hasattr` of that attribute, and an `__iter__` that is called by anything but a loop.
+A dataclass's `==` fills, even of an object with itself, and so does an `__iter__` that is called by anything but a loop. At first `hasattr` and `copy.copy` did too, which [failed jobs](bugs/promise-2265-hasattr-fetches-a-large-attribute.md).
 
 **A wrong guess.** The splitter reads `__dict__` too, and must not fill in the middle of its own work. I exempted it for as long as the frame that entered it is the running one, and took no frame to mean no exemption.
 But a result is built after the job's function has returned, so a lazy dict was filled while it was being filled, until the stack ran out. `test_rules_of_rules` caught that.

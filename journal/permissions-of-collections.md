@@ -10,7 +10,6 @@ allowing a thing because nothing was seen against it. This covers every use of `
 | a callee gets a stand-in | no note against it | a note for it, for each argument |
 | a call's result may be a stand-in | each short cut's remembering to fill | one check, in the hook |
 | an attribute holds one | no `asdict`, `vars` or `pickle` in the source | [a guard](guarded-attributes.md) |
-| `self.__rows` holds one | nobody's writing `x._Class__rows` | refused if that is spelt, which is exact, as only dots pass the guard |
 | NumPy gets an array for a list | no `dtype` | a list of keywords |
 | only leaders, or no order, are kept | no `setattr`, `patch`, `__len__` or operator in the source | [watched](bugs/wrong-2170-a-missing-word-is-taken-for-proof.md) |
 | models may ask `__hash__` more often | no such definition with effects | the living classes are looked at too |

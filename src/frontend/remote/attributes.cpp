@@ -1,6 +1,7 @@
 #include "frontend/remote/attributes.h"
 
 #include "base/probe.h"
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
@@ -18,7 +19,9 @@ bool shows_all(py::handle name, py::handle value) {
   const bool is_native =
       PyCFunction_Check(raw) || std::string_view(Py_TYPE(raw)->tp_name) == "method-wrapper";
   return is_native
-             ? is_special(text_of(name))
+             ? is_special(text_of(name)) &&
+                   !among(text_of(name), {"__delattr__", "__eq__", "__hash__", "__init__", "__ne__",
+                                          "__repr__", "__setattr__", "__str__"})
              : PyDict_Check(raw) && PyUnicode_CompareWithASCIIString(name.ptr(), "__dict__") == 0;
 }
 
@@ -27,9 +30,10 @@ PyObject* read_attribute(PyObject* object, PyObject* name) {
   if (!value || running() == nullptr || UnguardedReads::apply()) return value.release().ptr();
   if (shows_all(name, value)) {
     const UnguardedReads own;
-    if (!is_cached_property_running())
+    if (!is_cached_property_running() && !is_harmless_reader_running(object))
       fill_attributes(object, "a look at all of its object's attributes");
-  } else if (!is_read_followed(name) && has_stand_in(value)) {
+  } else if (!is_read_followed(name) && has_stand_in(value) &&
+             !is_harmless_reader_running(object)) {
     CW_PROBE("frontend.attribute_left_the_job");
     value = real_throughout(value, "a library's code");
   }
@@ -45,13 +49,9 @@ bool may_have_stand_in(py::handle owner, const std::string& attribute) {
   const getattrofunc read = Py_TYPE(owner.ptr())->tp_getattro;
   const UnguardedReads own;
   const JobSource& source = current_run().source;
-  // The flow takes `self.__name` and `x._Class__name` for two attributes.
-  const bool has_two_names = attribute.starts_with('_') &&
-                             attribute.find("__", 2) != std::string::npos &&
-                             source.has_word(attribute);
-  return (read == PyObject_GenericGetAttr || read == kGuard) && !has_two_names &&
-         is_job_class(type) && why_not_plain(type, source).empty() &&
-         takes_attribute(type, attribute) && !shares_attributes(owner);
+  return (read == PyObject_GenericGetAttr || read == kGuard) && is_job_class(type) &&
+         why_not_plain(type, source).empty() && takes_attribute(type, attribute) &&
+         !shares_attributes(owner);
 }
 
 bool guard_attributes(py::handle type) {

@@ -105,11 +105,15 @@ const Node* running_among(Nodes callers, py::handle frame) {
   return home != nullptr && found != callers.end() ? *found : nullptr;
 }
 
+bool runs(py::handle frame, py::handle code) {
+  return code.is(checked(
+      reinterpret_cast<PyObject*>(PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(frame.ptr())))));
+}
+
 bool runs_cached_property(py::handle frame) {
   static const py::handle getter =
       for_ever(library_object("functools.cached_property").attr("__get__").attr("__code__"));
-  return frame && getter.is(checked(reinterpret_cast<PyObject*>(
-                      PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(frame.ptr())))));
+  return frame && runs(frame, getter);
 }
 
 // Whether the frame is about to store a property's value under the function's name, where only the
@@ -147,6 +151,20 @@ bool is_read_followed(py::handle name) {
   const py::object frame = running_frame();
   return frame && is_reading_attribute(frame, name) &&
          current_run().source.home_of(frame) != nullptr;
+}
+
+bool is_harmless_reader_running(py::handle object) {
+  static const py::handle copier = for_ever(library_object("copy.copy").attr("__code__"));
+  const py::object frame = running_frame();
+  if (!frame) return false;
+  if (runs(frame, copier)) {
+    const py::handle type = py::type::handle_of(object);
+    return !py::hasattr(type, "__setstate__") && !py::hasattr(type, "__copy__");
+  }
+  const JobSource& source = current_run().source;
+  const Node* const call = running_call(frame, source);
+  return call != nullptr && call->at("func").is_name("hasattr") && !has_star(call->list("args")) &&
+         call->child("keywords") == nullptr && source.flow().callees().is_builtin(call->at("func"));
 }
 
 bool is_cached_property_running() {

@@ -18,6 +18,11 @@ bool is_result_followed(pybind11::handle frame);
 // functions.
 bool is_read_followed(pybind11::handle name);
 
+// Whether the running code keeps what it reads of the object from anybody who was not followed.
+// That is so of `hasattr`, and of `copy.copy`, which puts it in the same attribute of the same
+// class.
+bool is_harmless_reader_running(pybind11::handle object);
+
 // Whether the running code is that of a cached property, which reads only its own attribute.
 bool is_cached_property_running();
 
