@@ -219,6 +219,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-2128: Frames lost an outer index, and nested nanoseconds](wrong-2128-frames-lost-labels-and-nanoseconds.md)
 - [wrong-2290: A DuckDB join was stored with its columns shifted](wrong-2290-a-joins-columns-were-shifted.md)
 - [wrong-2292: `to_pandas` of a frame dropped labels that are whole numbers](wrong-2292-a-frame-of-a-result-lost-its-labels.md)
+- [wrong-2294: `to_pandas(columns=)` swapped named fields](wrong-2294-to-pandas-swapped-named-fields.md)
+- [wrong-2295: Bools in DuckDB's lists and structs were stored changed](wrong-2295-nested-bools-of-duckdb-changed.md)
 
 ## Input was read on a guess
 
@@ -827,6 +829,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-1980: A Kafka client that failed to start freed blocks twice](hang-1980-a-failed-kafka-start-freed-twice.md)
 - [hang-2210: A hash table that had failed to grow freed a wild pointer](hang-2210-a-hash-table-that-failed-to-grow.md)
 - [promise-2291: The fixes for frames refused four sound programs](promise-2291-sound-frames-were-refused.md)
+- [promise-2293: `delete` refused a Polars column of keys](promise-2293-delete-refused-a-polars-column.md)
 
 ## A stand-in or a model did not act as the real thing
 

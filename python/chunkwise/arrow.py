@@ -72,13 +72,15 @@ def _without_views(column: Any) -> Any:
     )
 
 
-def _unknown_type_in(field: Any) -> str | None:
+def _unknown_type_in(field: Any, is_nested: bool = False) -> str | None:
     kind = getattr(field.type, "extension_name", None)
     kind = kind or (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
     if kind and not kind.startswith(_KNOWN_EXTENSIONS):
         return str(kind)
+    if is_nested and kind == "arrow.bool8":  # DuckDB 1.5 writes these as bits.
+        return "arrow.bool8 in a list or struct, as DuckDB's arrow_lossless_conversion gives"
     inner = (field.type.field(place) for place in range(field.type.num_fields))
-    return next(filter(None, map(_unknown_type_in, inner)), None)
+    return next(filter(None, (_unknown_type_in(each, True) for each in inner)), None)
 
 
 def _refuse_stand_ins(schema: Any, metadata: Mapping[str, Any]) -> None:

@@ -4,6 +4,7 @@ import dataclasses
 import importlib
 import itertools
 import numbers
+import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from types import SimpleNamespace
@@ -15,6 +16,7 @@ from .records import PackedColumn, unpack_columns
 
 _NUMPY_TYPES = {"int": "int64", "float": "float64", "bool": "bool", "timestamp": "M8[us]"}
 _MOST_DIGITS = 76
+_MADE_UP_NAME = re.compile(r"(key|value)(_\d+)?")
 
 Digits = tuple[int, int]  # Before the point, and after it.
 
@@ -222,6 +224,15 @@ def to_pandas(result: Any, columns: Sequence[str] | None = None) -> Any:
     names = [name for name, _ in parts] if columns is None else list(columns)
     if len(names) != len(parts):
         raise InvalidInput(f"the result has {len(parts)} columns, not {len(names)}")
+    own = [name for name, _ in parts]
+    fields = [name for name in own if not _MADE_UP_NAME.fullmatch(str(name))]
+    if moved := [name for name, was in zip(names, own) if name != was and name in fields]:
+        if len(set(names)) < len(names) or set(names) != set(own):
+            raise InvalidInput(
+                f"columns= would give the name {moved[0]!r} to another part than the one that has "
+                f"it; the result's are {own}"
+            )
+        parts = [parts[own.index(name)] for name in names]
     frame = pandas.DataFrame({i: _exact_series(part[1]) for i, part in enumerate(parts)})
     frame.columns = names
     return frame

@@ -96,7 +96,7 @@ class Table(Readable):
             reply = self._change("delete-prefix", members, timeout)
             return Ack(reply["snapshot"], reply["records"])
         with taking(keys):
-            return self._delete(whole(keys), timeout)
+            return self._delete(keys, timeout)
 
     def _delete(self, keys: Any, timeout: float) -> Ack:
         if not (is_frame(keys) or is_arrow(keys)):

@@ -265,3 +265,12 @@ def test_a_text_that_many_records_share_is_expanded_a_slice_at_a_time(table, tmp
     export_table(made, tmp_path / "a.parquet", None, None, False)
     written = parquet.ParquetFile(tmp_path / "a.parquet")
     assert written.read().to_pylist() == records and written.num_row_groups >= 10
+
+
+def test_columns_do_not_swap_named_fields():
+    result = [{"fee": 3, "amount": 900}]
+    assert chunkwise.to_pandas(result, ["amount", "fee"]).to_dict("records") == result
+    assert list(chunkwise.to_pandas(result, ["cost", "amount"]).iloc[0]) == [3, 900]
+    assert list(chunkwise.to_pandas({"a": 2}, ["value", "count"]).iloc[0]) == ["a", 2]
+    with pytest.raises(chunkwise.InvalidInput, match="'amount' to another part"):
+        chunkwise.to_pandas(result, ["amount", "cost"])

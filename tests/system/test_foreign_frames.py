@@ -130,6 +130,16 @@ def test_no_type_of_duckdb_is_left_out():
     assert {kind.id for kind in sql.sql("from test_all_types()").types} <= tried
 
 
+def test_nested_bools_are_right_or_refused(db):
+    query = "select 0 as id, [true, false, true] as v union all select 1, null"
+    check(db, duckdb.connect().sql(query), [True, False, True])
+    check(db, duckdb.connect(config={"arrow_lossless_conversion": True}).sql(query), REFUSED)
+
+
+def test_a_column_of_polars_names_the_keys_to_delete(numbers):
+    assert numbers.delete(polars.Series([1])).records == 1 and len(numbers) == 1
+
+
 def test_a_list_of_sums_loads(db):
     query = "select 0 as id, [sum(2)] as v union all select 1, null"
     check(db, duckdb.connect().sql(query), ["2"])
