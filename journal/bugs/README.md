@@ -97,6 +97,8 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - hang-1911: [`~Flag.A` crashed the driver](hang-1911-an-inverted-flag-crashes-the-driver.md)
 - [wrong-1906: A stand-in reaches code that was not followed](wrong-1906-a-stand-in-reaches-code-that-was-not-followed.md)
 - [wrong-2170: A word that is missing from the source is taken for proof](wrong-2170-a-missing-word-is-taken-for-proof.md)
+- [wrong-2264: A patch through a module's `__dict__` sees only the leaders](wrong-2264-a-patch-through-a-modules-dict.md)
+- [promise-2265: `hasattr` or `copy.copy` fetches a large attribute](promise-2265-hasattr-fetches-a-large-attribute.md)
 - [wrong-1908: A job mixes two editions of a time zone](wrong-1908-a-job-mixes-two-editions-of-a-time-zone.md)
 - [wrong-1909: A client outside UTC gets other days than its local run](wrong-1909-local-time-is-not-the-clients.md)
 - wrong-2160: [More short cuts of the lowering had no ground](wrong-2160-more-permissions-of-the-lowering.md)
