@@ -106,7 +106,7 @@ pack_job(job, {})
     [
         ("Amount", "Exact.register(Decimal)"),
         ("Amount", "Exact.__subclasshook__ = classmethod(lambda cls, kind: kind is Decimal)"),
-        ("collections.abc.Awaitable", "Exact.register(Cents)"),
+        ("collections.abc.Sized", "Exact.register(Cents)"),
     ],
 )
 def test_an_abstract_class_accepts_what_its_subclasses_do(notebook, base, widening):
