@@ -25,6 +25,8 @@ Of the 76 splittable jobs of `batch7` and `batch8`, 73 had every pass parallel a
 
 The hot-key tests then showed one more loss: the model of `nlargest` stopped at `n <= 0`, and the trial does not fold a comparison of constants. That model now needs no stop, and the lowering folds such comparisons in models.
 
+From Python 3.12 on, the model of `sum` stops where the real one would round otherwise, which made every loop that sums a group sequential there. The counts above, on 3.11, missed that. Such a stop keeps all state, but runs no other code of the job's, so groups are still read ahead.
+
 A first version gave each guarded model a `kTry` under a handler that runs at its `raise`. A loop with nine inlined draws then took 5.5 s in place of 1.0 s. Such a handler sees none of the library's errors, so the `kTry` went, and it takes 1.2 s.
 
 ## What it costs

@@ -60,3 +60,12 @@ def test_a_large_table_is_changed_for_one_call_under_no_name():
             return total, found
     """
     check(source, tables.awkward(), cuts=[40])
+
+
+def test_a_group_is_summed_as_newer_pythons_do():
+    source = """
+        from itertools import groupby
+        def job(txns):
+            return [sum(t.x for t in group) for _, group in groupby(txns, lambda t: t.k)]
+    """
+    assert split(source, tables.awkward(), python_minor=12).modes == {"parallel"}

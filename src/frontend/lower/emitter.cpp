@@ -37,7 +37,7 @@ void Emitter::stop(std::string reason) {
 void Emitter::jump(const Jump& jump) {
   if (!reachable_) return;
   // The driver would run a finally clause, so that is no exit.
-  if (jump.op == Op::kStop && !cleanups_.empty()) return stop("");
+  if (jump.op == Op::kStop && jump.label == kExit.label && !cleanups_.empty()) return stop("");
   if (jump.op == Op::kStop || jump.cleanups == cleanups_.size()) {
     effect({.op = jump.op, .index = jump.label});
     return;

@@ -23,6 +23,9 @@ struct Jump {
 // The stop by which the nest's loop is left. Its label marks it, until the stops have been judged.
 inline constexpr Jump kExit = {Op::kStop, 1};
 
+// A stop at which CPython's own sum() must add what the program shows.
+inline constexpr Jump kExactSum = {Op::kStop, 2};
+
 class Emitter {
  public:
   using Body = std::function<void()>;

@@ -420,6 +420,8 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments,
     out_->stop("");
     return Operand::none();
   }
+  if (function.object.is(Models::get().helper("adds_otherwise")))
+    return out_->jump(kExactSum), Operand::none();
   if (function.object.is(Models::get().helper("real_one_raises"))) return fail(), Operand::none();
   if (assumptions_.groups_are_iterators && function.object.is(Models::get().helper("each"))) {
     return emit_call(Op::kCallLibrary, "builtins.iter", arguments);

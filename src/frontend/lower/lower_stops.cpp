@@ -27,10 +27,10 @@ bool has_stop(const Program& program, const auto& counts) {
 }
 
 // Most checks of a value's type can be shown never to fail.
-bool may_reach_other_stop(analysis::Loop loop) {
+bool may_reach_other_stop(analysis::Loop loop, const auto& is_other) {
   if (analysis::nests_too_deeply(loop.program)) return true;
-  for_each_instruction(loop.body().body, [](Instruction& step) {
-    if (step.op == Op::kStop && step.index == kExit.label) step = {.op = Op::kReturn};
+  for_each_instruction(loop.body().body, [&](Instruction& step) {
+    if (step.op == Op::kStop && !is_other(step)) step = {.op = Op::kReturn};
   });
   analysis::simplify(loop);
   return has_stop(loop.program, [](const Instruction&) { return true; });
@@ -45,10 +45,16 @@ bool is_used_up(const Node& iterator) {
 }  // namespace
 
 void Lowerer::judge_stops(ClassFlow& flow) {
-  const auto is_other = [](const Instruction& stop) { return stop.index != kExit.label; };
   const auto has_reason = [](const Instruction& stop) { return !stop.name.empty(); };
+  const auto hides = [](const Instruction& stop) { return stop.index == 0; };
   hides_code_ = hides_code_ || has_stop(program_, has_reason) ||
-                (has_stop(program_, is_other) && may_reach_other_stop(flow.survey().loop));
+                (has_stop(program_, hides) && may_reach_other_stop(flow.survey().loop, hides));
+  // Of a sum the driver runs no other code of the job's, but its result may be another.
+  exit_reads_state_ |=
+      has_stop(program_, [](const Instruction& stop) { return stop.index == kExactSum.label; }) &&
+      !hides_code_ && may_reach_other_stop(flow.survey().loop, [](const Instruction& stop) {
+        return stop.index != kExit.label;
+      });
   for_each_instruction(program_.functions[program_.body].body, [](Instruction& step) {
     if (step.op == Op::kStop) step.index = 0;
   });

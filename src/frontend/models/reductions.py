@@ -5,17 +5,23 @@ import functools
 import heapq
 import math
 import operator
-from typing import Any
+from typing import Any, NoReturn
 
 from .containers import (
     Function,
     Items,
+    Unfaithful,
     exact_sums,
     is_subclassed,
     model,
     real_one_raises,
     unfaithful,
 )
+
+
+def adds_otherwise() -> NoReturn:
+    """As `unfaithful`, where the real sum() would only round otherwise."""
+    raise Unfaithful
 
 
 def length(iterable: Items) -> int:
@@ -55,7 +61,7 @@ def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0
     if not floats and type(start) is not float:
         return total
     if others or not (type(start) is float or type(start) is int and start == 0):
-        unfaithful()
+        adds_otherwise()
     if not floats:
         return total
     return running + lost if lost != 0 and math.isfinite(lost) else running
@@ -73,13 +79,13 @@ def neumaier_sum(iterable: Items, start: Any, ints_too: bool) -> Any:
             after = total + item
             if not isinstance(total, float):
                 if careful and abs(total) >= 1 << 62:
-                    unfaithful()
+                    adds_otherwise()
             elif careful and (ints_too or isinstance(item, float)):
                 x = float(item)
                 lost += (total - after) + x if abs(total) >= abs(x) else (x - after) + total
             total = after
         elif careful and isinstance(item, int) or lost != 0:
-            unfaithful()
+            adds_otherwise()
         else:
             careful = False
             total = total + item
