@@ -145,5 +145,6 @@ These have had no second reader.
 - **`test_a_slow_cell_does_not_swamp_itself`** failed on the day that it was written, and is now an expected failure of hang-1620: see [slow cells](slow-cells.md#one-seed-misled).
   A second reader (a model) has since run it: seeds 1 to 7 give the recorded figures, and 8 to 10 give 5.2, 4.0 and 5.4 s. The change is weaker, and says so. But the median let two seeds of five go back to the 12 s of before unseen, so each must now stay below that.
   Whether a merge made the test's own seed worse is still not known.
+  After the fixes of 0.7, which did not aim at it, that seed passed by its draw, with 3.0 s. Seeds 2 to 5 gave 4.0, 6.5, 6.1 and 4.4. So the test now asks the same limit of all five, which is stricter, and it is still an expected failure.
 - **`test_jobs_that_fit_only_one_at_a_time_all_finish[hoards_in_the_driver]`** failed in two of three runs of all cluster tests: the node and its processes reached 527 and 519 MiB of 512. The test is unchanged.
   That was [hang-1720](bugs/hang-1720-a-late-look-let-jobs-pass-the-budget.md), which is fixed in the product.

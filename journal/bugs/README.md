@@ -952,3 +952,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-1041: SIGHUP ends a node](promise-1041-a-hangup-ends-a-node.md)
 - [promise-1042: The web page misled](promise-1042-the-web-page-misled.md)
 - [hang-1987: A stream stopped where tombstones are kept for ever, and an early reload ended the service](hang-1987-endless-tombstones-and-an-early-reload.md)
+- [promise-2212: Equal results can have two digests](promise-2212-equal-results-with-two-digests.md)

@@ -89,4 +89,4 @@ def test_a_run_that_skipped_a_failing_loop_has_no_say_in_what_is_saved(db, table
     name = f"{rows.name}_shares"
     assert rows.save(largest_share, {"usual": usual}, to=name) == 1
     assert list(db.table(name).scan()) == [{"key": "none", "value": "a record has no n"}]
-    assert db.table(name).columns == {"key": "str", "value": "str"}
+    assert db.table(name).columns == {"key": "str", "value": "str?"}

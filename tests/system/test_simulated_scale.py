@@ -11,6 +11,7 @@ import pytest
 from chunkwise.command import find_program
 
 SLOW_CELL = "80 writes slow-cell --direct-nodes 2 --batches 100 --patience 2"
+SLOW_CELLS = [SLOW_CELL, *(f"{SLOW_CELL} --seed {seed}" for seed in range(2, 6))]
 
 
 @functools.cache
@@ -22,14 +23,13 @@ def longest_write(arguments: str) -> float:
 
 
 def test_a_slow_cell_usually_recovers() -> None:
-    runs = [SLOW_CELL, *(f"{SLOW_CELL} --seed {seed}" for seed in range(2, 6))]
-    assert statistics.median(map(longest_write, runs)) < 6
-    assert max(map(longest_write, runs)) < 12
+    assert statistics.median(map(longest_write, SLOW_CELLS)) < 6
+    assert max(map(longest_write, SLOW_CELLS)) < 12
 
 
 @pytest.mark.known_issue("hang-1620", raises=AssertionError)
 def test_a_slow_cell_does_not_swamp_itself() -> None:
-    assert longest_write(SLOW_CELL) < 6
+    assert max(map(longest_write, SLOW_CELLS)) < 6
 
 
 @pytest.mark.known_issue("hang-1620", raises=AssertionError)

@@ -188,6 +188,18 @@ def test_a_job_that_is_run_again_at_a_tag_has_the_same_digest(db, txns):
     assert first.sample == {"fraction": 0.5, "seed": 0}
 
 
+@pytest.mark.known_issue("promise-2212", raises=AssertionError)
+def test_a_results_digest_does_not_depend_on_where_it_was_kept(start_cluster):
+    digests = set()
+    for hold_above in (100, 10**6):
+        db = start_cluster(1, hold_above=hold_above).connect()
+        table = db.create_table("tried", COLUMNS, ("account", "n"))
+        table.load(ROWS)
+        table.run(keys)
+        digests |= {event.get("result_sha256") for event in db.audit(table="tried")} - {None}
+    assert len(digests) == 1
+
+
 def taxed_total(records):
     total = 0.0
     for r in records:
