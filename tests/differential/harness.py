@@ -170,10 +170,14 @@ def optimisations():
 def job_module():
     """A module for the reference run, in which the splitter's answers are unpickled too."""
     module = sys.modules["job"] = types.ModuleType("job")
+    # Importing IPython, as another test in this process may have done, raises it.
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(1000)
     try:
         with decimal.localcontext(decimal.DefaultContext):
             yield module
     finally:
+        sys.setrecursionlimit(limit)
         del sys.modules["job"]
 
 
