@@ -437,8 +437,15 @@ bool ChunkHolder::has_doubtful_parts(Time time) const {
 Task<> ChunkHolder::drop_orphans() {
   const Time old = std::max(env_.now() - settings_.orphan_after, orphans_before_);
   std::map<ChunkId, Epoch> doubtful = files_.unclaimed(old);
+  // Its sender knew of the table. A draft that did not fit must give its room back at once.
+  const auto is_of_dropped_table = [&](ChunkId id, const Part& part) {
+    const SegmentPtr segment = load_part(id);
+    return segment != nullptr && !part.is_found && sent_at(part.expiry) <= view_.epoch() &&
+           view_.layout().table(segment->label().table) == nullptr;
+  };
   for (const auto& [id, part] : parts_) {
-    if (part.stored < old && !part.seen_in_log) doubtful.emplace(id, part.expiry);
+    if (!part.seen_in_log && (part.stored < old || is_of_dropped_table(id, part)))
+      doubtful.emplace(id, part.expiry);
   }
   std::erase_if(disowned_, [&](ChunkId id) { return !doubtful.contains(id); });
   if (doubtful.empty()) co_return;
