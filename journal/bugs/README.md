@@ -953,3 +953,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-1042: The web page misled](promise-1042-the-web-page-misled.md)
 - [hang-1987: A stream stopped where tombstones are kept for ever, and an early reload ended the service](hang-1987-endless-tombstones-and-an-early-reload.md)
 - [promise-2212: Equal results can have two digests](promise-2212-equal-results-with-two-digests.md)
+- [promise-2105: A strict bound reads one leading key more](promise-2105-a-strict-bound-reads-one-key-more.md)
+- [hang-2254: `refill` crashed node after node](hang-2254-refill-crashed-node-after-node.md)

@@ -29,3 +29,12 @@ def test_reads_only_the_keys_that_can_be_found(lookup, test, change):
     run = harness.check(source, tables.awkward(), cuts=[40])
     if LOOKUPS[lookup] and TESTS[test] and CHANGES[change]:
         assert run.passes[0]["records"] < 100
+
+
+@pytest.mark.known_issue("promise-2105", raises=AssertionError)
+def test_a_strict_bound_leaves_out_its_own_key():
+    def records_read(condition):
+        source = f"def job(txns): return sum(t.small for t in txns if {condition})"
+        return harness.split(source, tables.awkward()).passes[0]["records"]
+
+    assert records_read("t.k < 5") == records_read("t.k <= 4")
